@@ -11,3 +11,5 @@
 **Limit.** It needs the list. An association of over a lease length ago costs nothing, since a lease that still runs has then been renewed here.
 
 **Test.** `sleeper-on-credit-through-a-restart` fails on 20 of 20 seeds without the fix, and on none with it.
+
+**That limit was wrong.** The renewals may be on a disk that is lost, which [a recording](record-of-0.5.md#the-routers-own) showed. Credit now runs from the daemon's start too, and so no longer rests on the time in the list.

@@ -50,9 +50,10 @@ Time Entitlement::judge_unserved(Station& station, Ipv4 address, Addresses& enti
     return sure;
   }
   if (barred) return bar(station, address);
-  // A lease from across a split may run for this long after the phone was last seen. After a restart, only
-  // the list shows when that was.
-  if (station.where.last_seen() < context_.now - context_.settings.lease - kMerge) {
+  // A lease from across a split may run for this long after the phone was last seen. The last daemon may have
+  // seen it at any time, and the disk that had its renewals may be lost.
+  const Time seen = std::max(station.where.last_seen(), context_.started);
+  if (seen < context_.now - context_.settings.lease - kMerge) {
     probes_.once(station, address);
   } else {
     entitled.push_back(address);

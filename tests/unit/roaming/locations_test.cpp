@@ -121,6 +121,21 @@ TEST_F(Locations, ASleeperThatHasStayedForOverALeaseIsReachedAfterEveryDaemonRes
     EXPECT_TRUE(posts[index].forwarded.contains(kAddress)) << index;
 }
 
+TEST_F(Locations, ASleeperThatCameLongAgoHasALeaseLengthOfCreditAtALoneRouterThatLostItsDisk) {
+  grow_older(3h);
+  Phone& guest = join(1, kAddress, 0);
+  guest.awake = false;
+  cut(0);
+  posts[0].disk.clear();
+  posts[0].served = posts[0].delivered;
+  start(0);
+  list(0, guest, 2h);
+  run(10s);
+  EXPECT_TRUE(hosts(0, guest));
+  grow_older(1h);
+  EXPECT_FALSE(hosts(0, guest));
+}
+
 TEST_F(Locations, APhoneOnCreditKeepsItsRoutesWhileItIsHeard) {
   tick = 20ms;
   set_lease(20s);

@@ -84,6 +84,7 @@ class Street : public testing::Test {
     bool gave_up_id = false;
     std::optional<Router> router;
     Buffer disk;
+    std::map<Ipv4, Mac> served;  // what its next start finds of the last daemon's deliveries
     bool saving = false;
     bool stalled = false;  // it is not called, and what its neighbours send is lost
     std::map<Ipv4, Mac> delivered;
@@ -104,6 +105,7 @@ class Street : public testing::Test {
   void start(size_t index, std::optional<uint32_t> former = std::nullopt) {
     Post& post = posts[index];
     Boot boot{.hardware = post.hardware.value_or(phone(1000 + index)), .disk = post.disk, .former = former};
+    boot.served = std::exchange(post.served, {});
     for (uint8_t& byte : boot.entropy) byte = random_.next();
     post.delivered.clear();
     post.forwarded.clear();
