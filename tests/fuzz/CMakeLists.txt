@@ -37,4 +37,6 @@ endforeach()
 set(src ${PROJECT_SOURCE_DIR}/src)
 target_sources(fuzz_history PRIVATE ${src}/history/files.cpp ${src}/history/search.cpp ${src}/history/wall_time.cpp
   ${src}/linux/io/log.cpp ${src}/linux/io/system.cpp)
-file(COPY ../system/state_of_0.4.0/history DESTINATION ${corpus})
+add_test(NAME fuzz.history_seeds COMMAND ${CMAKE_COMMAND} -E copy_directory
+  ${PROJECT_SOURCE_DIR}/tests/system/state_of_0.4.0/history ${corpus}/history)
+set_tests_properties(fuzz.history_seeds PROPERTIES LABELS fuzz FIXTURES_SETUP corpus DEPENDS fuzz.seeds)
