@@ -394,6 +394,8 @@ sides of its edge, but for the mark on a reconnection and fef629e.
 - A firm lease can reach a small fragment sooner than it must. A lease that a third phone ended at once makes no duplicate.
 - A deauthentication is not the loss of an address, if another claim of that phone's has just been revoked.
 - A NAK of an offered address was taken for a NAK of the phone's own. An address rests for 10 s, so a pool can be full unseen.
+- That rest stands still in a power cut, since no router can tell how long it was off. The check counted the dark as rest, and so took four addresses of a full pool for free.
+  Their leases had run out in the 5 s before the cut. Three were handed out within 12 s of the start, and the fourth was on loan for an offer.
 
 These are excused because no router can know:
 

@@ -495,6 +495,17 @@ def test_addresses_that_rest_beyond_a_merge_may_fill_the_pool(read_at: int, aske
     assert fails("small_fragment.served", record) != excused
 
 
+@pytest.mark.parametrize("read_at, off, excused", [(51, range(12), True), (49, range(12), False),
+                                                   (51, range(11), False)])
+def test_a_rest_stands_still_only_while_every_router_is_off(read_at: int, off: range, excused: bool) -> None:
+    record = correct()
+    record.faults += [Fault(t, what, router) for t, what in [(58, "kill"), (66, "start")] for router in off]
+    rows = [Lease(f"100.64.0.{host}", 5, "revoked", False, 0, -1) for host in range(5, 255)]
+    said(read_at, 3, rows)(record)
+    seen(*(Sight(t, 4, "asked", 3) for t in range(68, 79)))(record)
+    assert fails("small_fragment.served", record) != excused
+
+
 @pytest.mark.parametrize("paused", [1, 8, 9])
 def test_a_clone_may_wait_for_either_router_to_resume(paused: int) -> None:
     record = correct()

@@ -5,9 +5,9 @@ import math
 
 from ..claims import ROUNDING_S
 from ..holds import Hold, Stay
-from ..record import Sight
+from ..record import Record, Sight
 from ..share import in_doubt, long_gone, share_of, steward_of
-from ..truth import MERGE_S
+from ..truth import ENDS, MERGE_S
 from .inquiry import ASKING_S, FLIGHT_S, ROAM_S, Inquiry
 from .reach import nameless
 
@@ -295,15 +295,34 @@ def check_service(case: Inquiry) -> None:
                          f"phone {phone} ({last.address}) asked router {last.router} until t={last.t:.2f}")
 
 
+def rest_began(record: Record, routers: frozenset[int], t: float) -> float:
+    """For an address whose rest ends at that time. A rest stands still while all those routers are off."""
+    off: dict[int, float] = {}
+    outages = []
+    for fault in (fault for fault in record.faults if fault.router in routers):
+        if fault.what in ENDS:
+            off[fault.router] = fault.t
+        elif fault.what == "start":
+            if off.keys() == routers:
+                outages.append((min(max(off.values()), t), min(fault.t, t)))
+            off.pop(fault.router, None)
+    began = t - REST_S
+    for start, end in reversed(outages):
+        if end > began:
+            began -= end - start
+    return began
+
+
 def may_be_full(case: Inquiry, first: Sight, last: Sight) -> bool:
     hold = case.holds.hold(last.phone, last.t)
     if hold and case.known(last.router, hold, first.t) and not case.has_lost(hold, last.router, last.t):
         return False
     # No table lists an address that rests, and one may have begun to just before a merge.
     epoch = case.truth.at(last.t)
-    tables = case.readings(last.router, first.t - REST_S, last.t) + [
+    since = rest_began(case.record, epoch.fragment[last.router], first.t)
+    tables = case.readings(last.router, since, last.t) + [
         table for router in epoch.fragment[last.router]
-        for table in case.readings(router, first.t - REST_S, max(first.t, epoch.merged[last.router]))]
+        for table in case.readings(router, since, max(first.t, epoch.merged[last.router]))]
     # It leaves alone the addresses of routers that are out of reach, for 3 minutes.
     stayed = frozenset.intersection(*(each.fragment[last.router] or epoch.fragment[last.router]
                                       for each in case.truth.during(first.t, last.t)))
