@@ -12,6 +12,7 @@ from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet, wait_fo
 from rig.packets import IPV4, udp_packet
 from rig.waiting import repeating
 from test_beside_other_settings import ip, known_issue
+from test_border import PUBLIC
 from test_border_firewall import online_phone, source_seen
 from test_forwarding import tunnel
 from test_guards_fail_closed import CLOSED, district, family_of, heard, listening, served_phone
@@ -21,6 +22,8 @@ from test_rules_beside_a_border import LAN6, add_lan6
 
 MANAGEMENT = "fd5e:7a1d:e000::/64"
 LAN_RESOLVERS = ["192.168.1.1", "192.168.1.53"]  # the border, and a host on its LAN
+TRACKING = ("add table inet own\nadd chain inet own in { type filter hook input priority filter; }\n"
+            "add rule inet own in ct state established accept")
 
 
 def datagram_arrives(sender: Node, receiver: Node, address: str, size: int) -> bool:
@@ -70,8 +73,7 @@ def test_a_phones_fragments_cross_a_bridge_whose_firewall_would_join_them(net: N
     """As it does once Docker has loaded br_netfilter, if any rule tracks connections."""
     server, border, lamp = district(net)
     net.give_access(border)
-    lamp.nft("add table inet own\nadd chain inet own in { type filter hook input priority filter; }\n"
-             "add rule inet own in ct state established accept")
+    lamp.nft(TRACKING)
     router = border if where == "border" else lamp
     for family in ["iptables", "ip6tables"]:
         router.sysctl(f"net.bridge.bridge-nf-call-{family}", 1)
@@ -81,6 +83,31 @@ def test_a_phones_fragments_cross_a_bridge_whose_firewall_would_join_them(net: N
     for address in [SERVER, SERVER6]:
         phone.wait_to_ping(address)
         assert [size for size in [1400, 3000] if not datagram_arrives(phone, server, address, size)] == []
+
+
+@known_issue("the bridge joins them, and only the access side has a program on its ports")
+def test_ipv6_fragments_cross_a_mesh_bridge_whose_firewall_would_join_them(net: Network) -> None:
+    server, border, lamp = district(net)
+    border.add_bridge("br-mesh")
+    ip(border, "link set to-lamp master br-mesh")
+    border.mesh[:] = ["br-mesh"]
+    border.sysctl("net.bridge.bridge-nf-call-ip6tables", 1)
+    assert datagram_arrives(online_phone(net, border, lamp), server, SERVER6, 3000)
+
+
+@known_issue("the kernel settles NAT at a flow's first packet")
+def test_a_flow_that_begins_during_a_firewalls_reload_gets_its_nat(net: Network) -> None:
+    server, border, lamp = district(net)
+    phone = online_phone(net, border, lamp)
+    with phone.socket(kind=socket.SOCK_DGRAM) as call:
+        with listening(server, SERVER, CLOSED) as service, border.paused():  # for the moment that it needs
+            border.nft(f"flush ruleset\n{TRACKING}")
+            call.sendto(b"first", (SERVER, CLOSED))
+            heard(service, 1)
+        wait_for("NAT to be back", lambda: source_seen(phone, server, SERVER) == PUBLIC)
+        with listening(server, SERVER, CLOSED) as service:
+            call.sendto(b"later", (SERVER, CLOSED))
+            assert heard(service, 1) and service.recvfrom(16)[1][0] == PUBLIC
 
 
 def phone_in_providers_subnet(net: Network, subnet: str) -> tuple[Node, Router, Router, Phone]:
