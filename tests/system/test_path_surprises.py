@@ -7,7 +7,7 @@ import struct
 
 import pytest
 
-from rig import GATEWAY_MAC, Capture, Network, Node, Phone, Router, wait_for
+from rig import GATEWAY_MAC, Capture, Network, Node, Phone, Router, Transfer, wait_for
 from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet, wait_for_state
 from rig.packets import IPV4, udp_packet
 from rig.waiting import repeating
@@ -168,19 +168,39 @@ def test_a_phone_that_draws_many_errors_does_not_keep_another_from_learning_the_
             assert "mtu = 1400" in phone.attempt(f"ping -n -c1 -W2 -M do -s 1420 {far.address}").stdout
 
 
+# Inside the emulated machine it has to fail, for the test outside to fail too.
+AS_ETHERNET = pytest.mark.xfail("TIDEMESH_EMULATED" not in os.environ, strict=True,
+                                reason="the kernel sends no error about an IPv4 packet that has no route")
+
+
 @pytest.mark.radio
-@pytest.mark.xfail("TIDEMESH_EMULATED" not in os.environ, strict=True,  # inside, it has to fail for that
-                   reason="the kernel sends no error about an IPv4 packet that it did not route")
-def test_a_gre_tunnel_over_a_narrower_path_tells_phones_its_size(net: Network) -> None:
-    first, second = net.router("first"), net.router("second")
-    net.wire(first, "eth0", second, "eth0")
-    for router, own, far in [(first, 1, 2), (second, 2, 1)]:
-        ip(router, f"address add 172.20.0.{own}/24 dev eth0",
-           f"link add tunnel up type gre local 172.20.0.{own} remote 172.20.0.{far} ttl 64",
-           f"route add 172.20.0.{far} dev eth0 mtu 1400")  # as path MTU discovery leaves it
+@pytest.mark.parametrize("kind", ["gre", "sit", "ip6gre", pytest.param("gretap", marks=AS_ETHERNET)])
+def test_a_tunnel_over_a_narrower_path_tells_both_ends_its_size(net: Network, kind: str) -> None:
+    server = add_internet(net)
+    border, lamp = add_border(net, server, ipv6=POOL6), net.router("lamp", ipv6=POOL6)
+    net.wire(border, "eth0", lamp, "eth0")
+    subnet, length = ("fd00:20::", 64) if kind == "ip6gre" else ("172.20.0.", 24)
+    mode = "mode any" if kind == "sit" else ""
+    for router, own, far in [(border, f"{subnet}1", f"{subnet}2"), (lamp, f"{subnet}2", f"{subnet}1")]:
+        ip(router, f"address add {own}/{length} dev eth0",
+           f"link add tunnel up type {kind} {mode} local {own} remote {far} ttl 64",
+           f"route add {far} dev eth0 mtu 1400")  # as path MTU discovery leaves it
         router.mesh.append("tunnel")
-    net.start(first, second)
-    near, other = net.phone("near", first), net.phone("other", second)
-    near.lease()
-    near.wait_to_ping(other.lease())
-    assert datagram_arrives(near, other, other.address, 1440)
+    phone = online_phone(net, border, lamp)
+    for address in [SERVER, SERVER6]:
+        with Transfer(server, address, phone) as download:
+            download.wait_for_progress(f"the start from {address}")
+        assert datagram_arrives(phone, server, address, 1420)
+
+
+def test_a_lampposts_routes_and_rules_do_not_keep_long_packets_from_a_tunnel(net: Network) -> None:
+    server = add_internet(net)
+    border, lamp = add_border(net, server, ipv6=POOL6), net.router("lamp", ipv6=POOL6)
+    net.wire(lamp, "eth0", net.node("line"), "eth0")
+    ip(lamp, "address add 192.168.7.2/24 dev eth0", "route add default via 192.168.7.1")
+    with tunnel(border, lamp, mtu=1420):
+        phone = online_phone(net, border, lamp)
+        for change in ["route add default via 192.168.7.1 table 9", "rule add priority 9 lookup 9",
+                       "route replace blackhole default table 9", "rule add priority 8 prohibit"]:
+            ip(lamp, change)
+            assert datagram_arrives(phone, server, SERVER, 1350), f"after `ip {change}`"

@@ -34,6 +34,19 @@ INLINE bool find_hop(const Packet& packet, Hop& hop) {
   return place != nullptr;
 }
 
+INLINE bool is_in_tunnel(const Hop& hop) {
+  __u64 mac = 0;
+  __builtin_memcpy(&mac, hop.macs, ETH_ALEN);
+  return mac == 0;
+}
+
+// A tunnel such as GRE may know that its path is narrower than its MTU. It tells an IPv4 packet's sender only
+// if the packet has a route. This attaches one, by that interface whatever the kernel's rules say.
+INLINE int send_with_route(__sk_buff* frame, const Hop& hop) {
+  helper<BPF_FUNC_skb_change_type>(frame, PACKET_HOST);
+  return helper<BPF_FUNC_redirect_neigh>(hop.interface, __u64{0}, __u64{0}, __u64{0});
+}
+
 // Why a packet could not simply be sent on or dropped.
 enum class Snag : __u32 { none, no_route, out_of_hops, too_long };
 
@@ -54,13 +67,15 @@ INLINE Outcome forward(__sk_buff* frame, const Packet& packet, __u8 ttl) {
     return {verdict, verdict == kNoWay ? Snag::no_route : Snag::none};
   }
   if (hop.interface == 0) return {drop(no_route)};
-  if (const __u32 length = length_on_link(frame, packet); length > IPV6_MIN_MTU) {
+  const __u32 length = length_on_link(frame, packet);
+  if (length > IPV6_MIN_MTU) {
     const __u32 mtu = mtu_of(frame, hop.interface);
     if (length > mtu) return mtu != 0 ? Outcome{0, Snag::too_long, mtu} : Outcome{drop(no_route)};
   }
   if (!store(frame, 0, hop.macs)) return {drop(not_routable)};
   if (ttl != packet.ttl) packet.set_ttl(frame, ETH_HLEN, ttl);
   if (hop.interface == tables.access) limit_to_best_effort(frame, packet, ETH_HLEN);
+  if (length > IPV6_MIN_MTU && !packet.v6 && is_in_tunnel(hop)) return {send_with_route(frame, hop)};
   return {helper<BPF_FUNC_redirect, int>(hop.interface, __u64{0})};
 }
 

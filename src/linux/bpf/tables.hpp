@@ -58,7 +58,7 @@ struct MeshInterface {
 
 struct Hop {
   __u32 interface;  // 0 drops
-  __u8 macs[12];    // destination, source
+  __u8 macs[12];    // destination, source; zeros on a tunnel that carries bare packets
 };
 
 // Finds a Hop from a frame that is leaving. On a tunnel the MAC address is zero.

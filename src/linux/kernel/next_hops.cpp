@@ -115,6 +115,7 @@ void NextHops::open(Entry& entry, int interface) {
   bpf::HopKey key{.interface = static_cast<uint32_t>(interface)};
   if (entry.mac) std::ranges::copy(entry.mac->bytes, key.mac);
   if (entry.key == key) return;
+  if (!entry.mac) std::ranges::fill(tables_.hops[place_of(entry)].macs, 0);
   if (entry.key) programs_.set_place(*entry.key, std::nullopt);
   programs_.set_place(entry.key.emplace(key), place_of(entry));
   publish(tables_.hops[place_of(entry)].interface, interface);
