@@ -20,6 +20,8 @@ constexpr size_t kLargestLeases = 64 << 20;
 constexpr size_t kLargestOther = 1 << 20;
 // Enough for backups/DATE/ROUTER/var/lib/tidemesh.
 constexpr int kDeepest = 8;
+// A write that fails for lack of room leaves less than this.
+constexpr uintmax_t kFull = 64 << 10;
 
 bool is_file(const fs::path& path) { return fs::is_regular_file(fs::symlink_status(path)); }
 
@@ -41,6 +43,17 @@ void find_state_folders(const fs::path& folder, int depth, std::vector<fs::path>
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
     if (fs::is_directory(entry.symlink_status())) find_state_folders(entry, depth + 1, found);
   }
+}
+
+// tar does not miss the blank block at its end, so a cut between two files would go unnoticed. A compressor
+// does notice.
+bool is_cut_short(const std::string& archive) {
+  constexpr std::streamoff kMagicAt = 257;
+  std::ifstream file(archive);
+  std::array<char, 512> block{};
+  if (!file.seekg(kMagicAt).read(block.data(), 5) || std::string_view(block.data()) != "ustar") return false;
+  return !file.seekg(-std::ssize(block), std::ios::end).read(block.data(), block.size()) ||
+         block != decltype(block){};
 }
 
 }  // namespace
@@ -98,7 +111,14 @@ fs::path Backup::unpack(std::string archive) {
   const bool gzipped = start.get() == 0x1f && start.get() == 0x8b;
   const os::Outcome unpacked =
       os::run({"tar", gzipped ? "-xzf" : "-xf", fs::absolute(archive), "-C", contents});
-  if (!unpacked.succeeded) damage.push_back(unpacked.complaint);
+  if (unpacked.succeeded) {
+    if (is_cut_short(archive)) damage.emplace_back("it is cut short");
+  } else if (fs::space(contents).available < kFull) {
+    throw std::runtime_error(fmt::format("{} has no room to unpack the backup; set TMPDIR to a folder that has",
+                                         scratch_.path.parent_path().string()));
+  } else {
+    damage.push_back(unpacked.complaint);
+  }
   return contents;
 }
 

@@ -1,6 +1,8 @@
 #include "backup/restore.hpp"
 
+#include <fcntl.h>
 #include <fmt/ranges.h>
+#include <sys/file.h>
 
 #include <thread>
 
@@ -15,6 +17,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kPatience = 15s;
+constexpr uintmax_t kSpareRoom = 256 << 10;
+// What os::replace_file calls a file until it is whole.
+constexpr std::string_view kUnfinished = ".new";
 
 bool same_router(Bytes identity, const std::string& state_dir) {
   const std::set<Mac> own = macs_in(os::bytes_of(os::read_text(state_dir + "/identity")));
@@ -25,6 +30,20 @@ bool merged(const std::string& state_dir) {
   if (rmdir((state_dir + os::WatchedFile::kRestored).c_str()) < 0) return errno == ENOENT;
   os::sync_folder(state_dir);
   return true;
+}
+
+// One restore at a time, so that whatever a killed one left can be removed.
+os::Fd take_turn(const std::string& path) {
+  os::Fd lock(os::check(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), "cannot make " + path));
+  os::check(flock(lock.get(), LOCK_EX), "cannot lock " + path);
+  return lock;
+}
+
+// A router grants nothing while its disk is full, so there must still be room to replace the lease file.
+bool fits(uintmax_t bytes, const std::string& state_dir) {
+  std::error_code absent;
+  const uintmax_t leases = fs::file_size(state_dir + "/leases", absent);
+  return bytes + (absent ? 0 : 2 * leases) + kSpareRoom <= fs::space(state_dir).available;
 }
 
 // Overwrites nothing of the daemon's. All is synced when this returns, and the daemon merges it within
@@ -38,11 +57,16 @@ void hand_over(Backup& backup, const std::string& state_dir, bool force) {
     backup.files.erase(identity);
   }
   if (!merged(state_dir)) throw std::runtime_error("the daemon has yet to merge an earlier backup");
-  // The files come all at once, and a rename fails if another restore has put any there meanwhile.
+  // The files come all at once.
   const std::string restored = state_dir + os::WatchedFile::kRestored;
-  std::string draft = restored + ".XXXXXX";
-  if (mkdtemp(draft.data()) == nullptr) os::fail(errno, "cannot write in " + state_dir);
+  const std::string draft = restored + std::string(kUnfinished);
+  fs::remove_all(draft);
+  size_t size = 0;
+  for (const auto& [name, bytes] : backup.files) size += bytes.size();
+  // Each is on the disk twice while it is merged.
+  if (!fits(2 * size, state_dir)) throw std::runtime_error(state_dir + " is too full, so nothing is restored");
   try {
+    os::make_folders(draft, 0700);
     for (const auto& [name, bytes] : backup.files) os::save_durably(fs::path(draft) / name, bytes);
     os::check(rename(draft.c_str(), restored.c_str()), "cannot make " + restored);
   } catch (const std::system_error&) {
@@ -50,11 +74,28 @@ void hand_over(Backup& backup, const std::string& state_dir, bool force) {
     throw;
   }
   os::sync_folder(state_dir);
+}
+
+// The newest files come first. Returns how many found no room.
+size_t merge_history(Backup& backup, const std::string& state_dir) {
+  const std::string folder = state_dir + "/history";
+  std::error_code absent;
+  for (const fs::path& file : fs::directory_iterator(folder, absent)) {
+    if (file.extension() == kUnfinished) fs::remove(file);
+  }
+  const auto has_room = [&](size_t bytes) { return fits(bytes, state_dir); };
+  size_t left_out = 0;
+  std::ranges::sort(backup.history, std::greater());
   for (const fs::path& file : backup.history) {
-    if (!shell::HistoryFiles(state_dir + "/history", {}).merge(fs::absolute(file)))
+    using enum shell::HistoryFiles::Merged;
+    if (file.extension() == kUnfinished) continue;
+    const auto outcome = shell::HistoryFiles(folder, {}).merge(fs::absolute(file), has_room);
+    if (outcome == no_room) ++left_out;
+    if (outcome == both_kept)
       backup.damage.push_back(
           fmt::format("history/{} differs from this router's, so both are kept", file.filename().string()));
   }
+  return left_out;
 }
 
 }  // namespace
@@ -64,13 +105,19 @@ void restore(const std::string& source, const std::string& control_socket, bool 
   if (state_dir.empty())
     throw std::invalid_argument("the daemon that runs is too old for this; switch first");
   Backup backup(source);
+  const os::Fd turn = take_turn(control_socket + ".restore");
   hand_over(backup, state_dir, force);
+  const size_t left_out = merge_history(backup, state_dir);
   for (const Time end = os::now() + kPatience; !merged(state_dir); std::this_thread::sleep_for(50ms)) {
     if (os::now() > end)
       throw std::runtime_error(
           "the backup is on this router's disk, but the daemon has yet to merge it; see disk_error in its "
           "status");
   }
+  if (left_out > 0)
+    throw std::runtime_error(
+        fmt::format("{} is too full for {} of the backup's history files; make room, and restore it again",
+                    state_dir, left_out));
   if (!backup.damage.empty())
     throw std::runtime_error(fmt::format("the backup is damaged, and only the rest of it is merged: {}",
                                          fmt::join(backup.damage, "; ")));

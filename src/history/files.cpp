@@ -197,19 +197,21 @@ std::vector<HistoryFile> HistoryFiles::list() const {
 
 // A file only grows, so of two copies the longer has all. The one that the daemon is writing is never the
 // shorter.
-bool HistoryFiles::merge(const std::string& backup) const {
+HistoryFiles::Merged HistoryFiles::merge(const std::string& backup,
+ const std::function<bool(size_t)>& has_room) const {
   std::string path = folder_ + backup.substr(backup.rfind('/'));
   const Buffer theirs = os::read_file(backup, kLargestFile);
   const Buffer ours = access(path.c_str(), F_OK) == 0 ? os::read_file(path, kLargestFile) : Buffer();
   const auto [our_rest, their_rest] = std::ranges::mismatch(ours, theirs);
   if (their_rest == theirs.end()) {
     if (!ours.empty()) os::check(fsync(open_to_read(path).get()), "cannot write in " + folder_);
-    return true;
+    return Merged::whole;
   }
+  if (!has_room(theirs.size())) return Merged::no_room;
   if (our_rest != ours.end()) path += fmt::format("+{:08x}", crc32(0, theirs.data(), theirs.size()));
   os::make_folders(folder_, 0700);
   os::save_durably(path, theirs);
-  return our_rest == ours.end();
+  return our_rest == ours.end() ? Merged::whole : Merged::both_kept;
 }
 
 // A wrong clock must not erase the history. So a file that is too old by the clock also waits until later

@@ -65,9 +65,10 @@ class HistoryFiles {
   void write(const Batch& batch);
   // In order of their first moments.
   std::vector<HistoryFile> list() const;
-  // Takes in a backup's file, and syncs it. A daemon may be recording meanwhile. False if damage has made it
-  // differ from this folder's copy, so that both are kept.
-  bool merge(const std::string& backup) const;
+  enum class Merged : uint8_t { whole, both_kept, no_room };
+  // Takes in a backup's file, and syncs it. A daemon may be recording meanwhile. Both copies are kept if
+  // damage has made them differ.
+  Merged merge(const std::string& backup, const std::function<bool(size_t)>& has_room) const;
   void remove_old(std::chrono::days retention, WallTime now) const;
   void remove_all() const;
 

@@ -3,12 +3,14 @@
 import os
 import re
 import shutil
+import signal
 import socket
+import time
 from typing import Any
 
 import pytest
 
-from rig import BUILD, GATEWAY, KEY, SOURCE, Network, Router, holds_for, wait_for
+from rig import BUILD, GATEWAY, KEY, SOURCE, Network, Router, Transfer, holds_for, wait_for
 from rig.switching import (HELD, OTHER_KEY, SMALL, STAGED, START_AGAIN, WIDE, crash, install,
                            refusal_to_switch, restart_after_switch, running, stage_a_wider_pool, start_as_it_is,
                            started, tidemeshd)
@@ -74,6 +76,28 @@ def test_only_a_change_that_loses_no_address_and_changes_no_key_is_staged(net: N
     reload_with([KEY, OTHER_KEY], router)
     assert tidemeshd(router, "--stage", "a") == "" and router.ctl("status")["staged"] == "a"
     assert tidemeshd(router, "--release") == "" and not router.ctl("status")["held"]
+
+
+def test_authentication_goes_off_and_on_by_reloads_and_a_router_that_was_off_follows(net: Network) -> None:
+    *district, pier = routers = started(net, 3)
+    near, far = net.phone("near", district[0]), net.phone("far", district[1])
+    held = {phone.lease() for phone in [near, far]}
+    near.wait_to_ping(far.address)
+    with Transfer(near, near.address, far) as call:
+        for key_file in [None, "key"]:
+            for router in routers:
+                router.configure(authentication=bool(key_file), key_file=key_file and router.folder / key_file)
+                assert tidemeshd(router, "--check") == ""
+            pier.kill()
+            for router in district:
+                router.daemon.send(signal.SIGHUP)
+                time.sleep(1)
+            start_as_it_is(pier)
+            net.settle(*routers)
+            wait_for("the keys", lambda: [bool(row["keys"]) for row in pier.ctl("routers")
+                                          if row["version"]] == [bool(key_file)] * 3)
+            call.wait_for_progress("the reloads")
+            assert {lease["address"] for lease in pier.ctl("leases") if lease["holder"]} == held
 
 
 def test_a_key_that_is_changed_during_a_hold_outlasts_a_crash_a_restore_and_the_switch(net: Network) -> None:

@@ -1,5 +1,6 @@
 """`tidemeshctl restore` adds what a backup has to a running router, and loses nothing of its own."""
 
+import os
 import re
 import shutil
 import subprocess
@@ -111,6 +112,62 @@ def test_the_history_keeps_what_it_gained_since_the_backup(net: Network) -> None
         assert restore(router, "backup").returncode == 0 and file.read_bytes() == whole
 
 
+def add_history(router: Router, files: int, size: int) -> list[str]:
+    """To its backup. Returns the names, oldest first."""
+    names = [f"2027-01-01T10:00:{second:02}.000Z.2" for second in range(files)]
+    (router.folder / "backup/history").mkdir()
+    for name in names:
+        (router.folder / "backup/history" / name).write_bytes(os.urandom(size))
+    return names
+
+
+def test_a_restore_leaves_room_for_leases_on_a_small_disk(net: Network) -> None:
+    router, _ = net.line(2)
+    router.run("sh", "-ec", "mkdir state; mount -t tmpfs -o size=1m tmpfs state")
+    net.start(router)
+    own = use(net, router, 1)
+    router.attempt("cp -r state backup")
+    names = add_history(router, 40, 32 << 10)
+
+    router.run("fallocate -l 900k state/other")
+    done = restore(router, "backup")
+    assert done.returncode == 1 and "nothing is restored" in done.stderr, done.stderr
+    router.run("rm state/other")
+    done = restore(router, "backup")
+    assert done.returncode == 1 and "too full for" in done.stderr, done.stderr
+    merged = router.run("ls state/history").split()
+    assert merged and merged == names[-len(merged):]
+    own |= use(net, router, 2)
+
+    router.run("mount -o remount,size=2m state")
+    assert restore(router, "backup").returncode == 0 and router.run("ls state/history").split() == names
+    cut_the_power(net, router)
+    assert kept_by(router) == own
+
+
+def test_a_sound_backup_is_not_called_damaged_for_lack_of_room_to_unpack_it(net: Network) -> None:
+    router, _ = with_backup(net)
+    add_history(router, 4, 32 << 10)
+    router.run("sh", "-ec", "tar cf b backup; mkdir small; mount -t tmpfs -o size=100k tmpfs small")
+    done = router.attempt("env", "TMPDIR=small", BUILD / "tidemeshctl", "restore", "b")
+    assert done.returncode == 1 and "set TMPDIR" in done.stderr and "damaged" not in done.stderr, done.stderr
+
+
+def test_two_restores_at_once_finish_those_that_were_killed_and_leave_nothing_over(net: Network) -> None:
+    router, both = with_backup(net)
+    names = add_history(router, 2, 100)
+    for sync in ["history/" + names[1] + ".new", "restored.new/leases.new"]:
+        killed = router.attempt("strace", "-P", router.folder / "state" / sync, "-e", "inject=fsync:signal=KILL",
+                                BUILD / "tidemeshctl", "restore", "backup")
+        assert killed.returncode != 0 and (router.folder / "state" / sync).exists(), killed.stderr
+        wait_for("the merge", lambda: not list(router.folder.glob("state/restored/*")))
+    (router.folder / "backup/history" / names.pop()).unlink()
+    restores = [router.spawn("restore", BUILD / "tidemeshctl", "restore", "backup") for _ in range(2)]
+    assert [each.wait() for each in restores] == [0, 0]
+    assert not list(router.folder.glob("state/restored*")) and router.run("ls state/history").split() == names
+    assert kept_by(router) == both
+
+
 def test_what_is_no_backup_of_this_router_is_refused(net: Network) -> None:
     router, other = net.line(2)
     net.start(other)
@@ -138,7 +195,10 @@ def test_what_is_no_backup_of_this_router_is_refused(net: Network) -> None:
     ("printf X | dd of=backup/notices bs=1 seek=9 conv=notrunc; tar cf b backup", "notices cannot be read"),
     ("rm backup/notices; echo torn >> backup/leases; tar cf b backup", "5 bytes of leases are lost"),
     ("tar cf - -b1 -C backup identity leases notices | head -c -1536 > b", "tar: "),
-], ids=["notices", "leases", "cut-short"])
+    ("tar cf - -b1 -C backup identity leases notices | head -c -2048 > b", "cut short"),
+    ("head -c 99999 /dev/urandom > backup/held; tar cz -C backup identity leases held notices | head -c 70000 > b",
+     "gzip: "),
+], ids=["notices", "leases", "cut-short", "cut-between-files", "gzip-cut-short"])
 def test_the_sound_part_of_a_damaged_backup_is_merged(net: Network, damage: str, cause: str) -> None:
     router, both = with_backup(net)
     own = kept_by(router)

@@ -362,6 +362,8 @@ TEST_F(HistoryTest, NoFlippedBitNamesAWrongPhoneOrHidesOneWithoutAGap) {
 }
 
 TEST_F(HistoryTest, MergesABackupAndLosesNothingOfEitherSide) {
+  using enum HistoryFiles::Merged;
+  const auto merge = [&](const std::string& file) { return files_->merge(file, [](size_t) { return true; }); };
   const auto copy = [&](const char* from, const char* to) {
     std::filesystem::copy(folder_ + from, folder_ + to);
     return folder_ + to + "/" + to_text(kNoon) + ".2";
@@ -372,7 +374,7 @@ TEST_F(HistoryTest, MergesABackupAndLosesNothingOfEitherSide) {
   give_to(kBob);
   const WallTime bobs = run(5min);
   const std::string late = copy("history", "late");
-  EXPECT_TRUE(files_->merge(early));
+  EXPECT_EQ(merge(early), whole);
   give_to(kCyd);
   run(5min);
   EXPECT_EQ(files_->list().size(), 1U) << "it writes on in the same file";
@@ -380,12 +382,12 @@ TEST_F(HistoryTest, MergesABackupAndLosesNothingOfEitherSide) {
 
   std::string damaged = os::read_text(folder_ + file_of(kNoon));
   write(file_of(kNoon), damaged.replace(damaged.find(to_string(kAnn)), 1, "f"));
-  for (int turn = 0; turn < 2; ++turn) EXPECT_FALSE(files_->merge(early));
+  for (int turn = 0; turn < 2; ++turn) EXPECT_EQ(merge(early), both_kept);
   EXPECT_EQ(files_->list().size(), 2U);
   EXPECT_THAT(names_in(ask(kAddress, anns, now_)), ElementsAre("then Ann", "then Bob", "then Cyd"));
 
   files_->remove_all();
-  for (const std::string& backup : {early, late, early}) EXPECT_TRUE(files_->merge(backup));
+  for (const std::string& backup : {early, late, early}) EXPECT_EQ(merge(backup), whole);
   EXPECT_EQ(os::read_text(folder_ + file_of(kNoon)), os::read_text(late));
 }
 
