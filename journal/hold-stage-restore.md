@@ -46,7 +46,7 @@ The new daemon now takes the list of phones from the old one's restart file, wha
 
 ## Costs
 
-- Turning `authentication` on or off was possible by a switch. Now it goes router by router, and the two kinds stay apart meanwhile.
+- Turning `authentication` on or off was possible by a switch. Now it takes [a reload at one moment](breaking-the-operators-tools.md#authentication).
 - The disk holds two programs between `--stage` and the end of the trial.
 - A held router whose disk is lost for good starts a minute late each time, until `--release`.
 

@@ -114,8 +114,9 @@ fs::path Backup::unpack(std::string archive) {
   if (unpacked.succeeded) {
     if (is_cut_short(archive)) damage.emplace_back("it is cut short");
   } else if (fs::space(contents).available < kFull) {
-    throw std::runtime_error(fmt::format("{} has no room to unpack the backup; set TMPDIR to a folder that has",
-                                         scratch_.path.parent_path().string()));
+    throw std::runtime_error(
+        fmt::format("{} has no room to unpack the backup; set TMPDIR to a folder that has",
+                    scratch_.path.parent_path().string()));
   } else {
     damage.push_back(unpacked.complaint);
   }

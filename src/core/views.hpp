@@ -69,7 +69,8 @@ struct LeaseView {
   uint32_t renewed = 0;
   Duration since_renewed{};  // too long, if the district's clock has jumped since
   Seconds remaining{};
-  Seconds shown_for{};  // until the record with those stamps runs out; another may outlast it
+  Seconds shown_for{};    // until the record with those stamps runs out; another may outlast it
+  bool recalled = false;  // from a disk, so it may be long over
   std::optional<LocationView> location;  // of the address
 };
 

@@ -153,6 +153,7 @@ std::string clock_of(const Json& line) {
 Row stay_row(const Json& line) {
   std::vector<std::string> notes;
   if (line.at("kind") == "lost_lease") notes.emplace_back("lost to another lease");
+  if (line.at("kind") == "saved_lease") notes.emplace_back("known only from a disk");
   if (line.at("kind") == "route_only") notes.emplace_back("a route, with no lease");
   if (!line.at("granted").is_null()) notes.push_back("granted at about " + cell(line.at("granted")));
   if (line.at("clock_moved_s") != 0)

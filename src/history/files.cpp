@@ -122,6 +122,7 @@ std::string HistoryFiles::describe(Ipv4 address, const Use& use) {
   if (use.phone) text += to_string(*use.phone);
   if (use.routed || !use.losers.empty()) text += '?';
   for (const Mac loser : use.losers) text += (text.ends_with('?') ? "" : ",") + to_string(loser);
+  if (use.saved_only) text += Use::kSavedOnly;
   return text;
 }
 
@@ -198,7 +199,7 @@ std::vector<HistoryFile> HistoryFiles::list() const {
 // A file only grows, so of two copies the longer has all. The one that the daemon is writing is never the
 // shorter.
 HistoryFiles::Merged HistoryFiles::merge(const std::string& backup,
- const std::function<bool(size_t)>& has_room) const {
+                                         const std::function<bool(size_t)>& has_room) const {
   std::string path = folder_ + backup.substr(backup.rfind('/'));
   const Buffer theirs = os::read_file(backup, kLargestFile);
   const Buffer ours = access(path.c_str(), F_OK) == 0 ? os::read_file(path, kLargestFile) : Buffer();

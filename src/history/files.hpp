@@ -10,9 +10,13 @@ namespace tidemesh::shell {
 
 // What is known of an address at one moment.
 struct Use {
+  // It ends a line. The last release reads past it.
+  static constexpr std::string_view kSavedOnly = "^disk";
+
   std::optional<Mac> phone;  // whose lease wins
   std::vector<Mac> losers;   // with a running lease that does not
   bool routed = false;       // though it has no lease
+  bool saved_only = false;   // the winning lease is known only from a disk
   bool operator==(const Use&) const = default;
 };
 

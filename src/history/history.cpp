@@ -20,8 +20,12 @@ std::string boot_id(const Router& router) {
 Recorder::Lease lease_of(const LeaseView& view) {
   // A generation is a reading of the clock, unless it is 0.
   const bool dated = view.granted != 0 && view.granted < view.renewed;
-  return {view.address, view.phone, view.holder, view.remaining,
-          view.since_renewed + table::Ticks(dated ? view.renewed - view.granted : 0)};
+  return {view.address,
+          view.phone,
+          view.holder,
+          view.remaining,
+          view.since_renewed + table::Ticks(dated ? view.renewed - view.granted : 0),
+          view.recalled && !view.location};
 }
 
 std::vector<Recorder::Lease> running_leases(const Router& router, Ipv4 first, uint32_t count) {

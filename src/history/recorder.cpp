@@ -20,7 +20,8 @@ constexpr Duration kLatest = 40 * 24h;
 
 // A new phone's lease mostly follows its route within a look.
 void Recorder::on_location(Ipv4 address) {
-  known_.try_emplace(address.value, Known{.check = look_at_ + kLookEvery});
+  const auto [known, fresh] = known_.try_emplace(address.value, Known{.check = look_at_ + kLookEvery});
+  if (known->second.use.saved_only) touched_.insert(address);
 }
 
 void Recorder::on_revoked(const Lease& lease) {
@@ -105,9 +106,10 @@ void Recorder::update(Ipv4 address, std::span<const Lease> leases, Time now) {
   Known fresh{{.routed = leases.empty() && !was_leased && source_.routed(address)}, now};
   Duration late{};
   for (const Lease& lease : leases) {
-    if (lease.wins) fresh.use.phone = lease.phone;
+    if (lease.wins) std::tie(fresh.use.phone, fresh.use.saved_only) = std::tie(lease.phone, lease.saved_only);
     if (!lease.wins) fresh.use.losers.push_back(lease.phone);
-    if (!had(lease.phone)) late = std::max(late, lease.held);
+    // Time stands still on a disk, so the stamps of a lease from one do not date it.
+    if (!had(lease.phone) && !lease.saved_only) late = std::max(late, lease.held);
   }
   if (leases.size() == 1 && leases[0].wins) fresh.check += leases[0].remaining;
   if (late >= kLate) add_line(fmt::format("{} ~{}", to_string(address), std::min(late, kLatest) / 1ms));

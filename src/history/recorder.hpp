@@ -16,7 +16,8 @@ class Recorder {
     Mac phone;
     bool wins = false;
     Seconds remaining{};
-    Duration held{};  // since it was granted, by its stamps
+    Duration held{};          // since it was granted, by its stamps
+    bool saved_only = false;  // it is from a disk, and its phone has not been seen since
   };
   struct Source {
     // The running leases of `count` addresses from `first`, in order of address.

@@ -20,11 +20,12 @@ bool overlap(WallTime from, WallTime until, const Question& question) {
   return from <= question.until && until >= question.from;
 }
 
-// Of a line's last word: `-`, or `MAC?MAC,MAC` with any part missing.
+// Of a line's last word: `-`, or `MAC?MAC,MAC` with any part missing, and perhaps a mark.
 std::vector<std::pair<std::optional<Mac>, Kind>> users_in(std::string_view word) {
   const std::vector<std::string_view> parts = os::split(word.substr(0, word.find('^')), '?');
   std::vector<std::pair<std::optional<Mac>, Kind>> users;
-  if (const std::optional<Mac> phone = parse_mac(parts[0])) users.emplace_back(phone, Kind::lease);
+  if (const std::optional<Mac> phone = parse_mac(parts[0]))
+    users.emplace_back(phone, word.ends_with(Use::kSavedOnly) ? Kind::saved_lease : Kind::lease);
   if (parts.size() == 1) return users;
   for (const std::string_view loser : os::split(parts[1], ','))
     users.emplace_back(parse_mac(loser),
@@ -173,7 +174,8 @@ When place(const Stay& stay, const Question& question) {
   const auto overlaps = [&](WallTime from, milliseconds shift) {
     return overlap(from + shift, stay.until + shift, question);
   };
-  if (overlaps(stay.from, 0ms) && overlaps(stay.from, stay.clock_moved)) return When::then;
+  if (stay.kind != Kind::saved_lease && overlaps(stay.from, 0ms) && overlaps(stay.from, stay.clock_moved))
+    return When::then;
   const WallTime earliest = stay.granted.value_or(stay.from);
   if (overlaps(earliest, 0ms) || overlaps(earliest, stay.clock_moved)) return When::perhaps;
   return stay.until < question.from ? When::before : When::after;

@@ -46,6 +46,7 @@ void add_lease_views(const Context& context, const Table& table, const mesh::Mes
                      .since_renewed = table.clock().since(shown.renewed),
                      .remaining = left(standing.lapses),
                      .shown_for = left(shown.lapses()),
+                     .recalled = shown.recalled(),
                      .location = where});
   }
 }

@@ -80,6 +80,27 @@ def test_each_phone_that_had_an_address_is_found_by_address_mac_or_span_of_time(
         assert "certain" not in said.stdout.lower() and "nobody" not in said.stdout.lower()
 
 
+def test_a_lease_from_a_backup_is_only_perhaps_until_its_phone_is_seen(net: Network) -> None:
+    keeper, _ = line_with_keeper(net, 2)
+    net.start(keeper)
+    phone = net.phone("phone", keeper)
+    address = phone.lease()
+    phone.leave()
+    keeper.kill()
+    keeper.run("sh", "-ec", "mv state backup; rm -r backup/history; find /run/tidemesh -mindepth 1 -delete")
+    net.start(keeper)
+    keeper.run(BUILD / "tidemeshctl", "restore", "backup")
+    wait_for("the record", lambda: heard(keeper, address))
+    unseen = moment()
+    said = keeper.attempt(BUILD / "tidemeshctl", "history", address)
+    assert said.returncode == 1 and "only from a disk" in said.stdout, said.stdout
+    assert "granted" not in said.stdout
+
+    phone.roam(keeper)
+    wait_for("the phone", lambda: heard(keeper, address) == [("then", phone.mac)])
+    assert heard(keeper, address, unseen) == [("perhaps", phone.mac), ("after", phone.mac)]
+
+
 def test_bad_questions_are_refused(net: Network) -> None:
     keeper, lamp = routers = line_with_keeper(net, 2)
     net.start(*routers)

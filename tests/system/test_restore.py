@@ -157,9 +157,10 @@ def test_two_restores_at_once_finish_those_that_were_killed_and_leave_nothing_ov
     router, both = with_backup(net)
     names = add_history(router, 2, 100)
     for sync in ["history/" + names[1] + ".new", "restored.new/leases.new"]:
-        killed = router.attempt("strace", "-P", router.folder / "state" / sync, "-e", "inject=fsync:signal=KILL",
+        file = router.folder / "state" / sync
+        killed = router.attempt("strace", "-P", file, "-e", "inject=fsync:signal=KILL",
                                 BUILD / "tidemeshctl", "restore", "backup")
-        assert killed.returncode != 0 and (router.folder / "state" / sync).exists(), killed.stderr
+        assert killed.returncode != 0 and file.exists(), killed.stderr
         wait_for("the merge", lambda: not list(router.folder.glob("state/restored/*")))
     (router.folder / "backup/history" / names.pop()).unlink()
     restores = [router.spawn("restore", BUILD / "tidemeshctl", "restore", "backup") for _ in range(2)]
@@ -196,8 +197,8 @@ def test_what_is_no_backup_of_this_router_is_refused(net: Network) -> None:
     ("rm backup/notices; echo torn >> backup/leases; tar cf b backup", "5 bytes of leases are lost"),
     ("tar cf - -b1 -C backup identity leases notices | head -c -1536 > b", "tar: "),
     ("tar cf - -b1 -C backup identity leases notices | head -c -2048 > b", "cut short"),
-    ("head -c 99999 /dev/urandom > backup/held; tar cz -C backup identity leases held notices | head -c 70000 > b",
-     "gzip: "),
+    ("head -c 99999 /dev/urandom > backup/held; "
+     "tar cz -C backup identity leases held notices | head -c 70000 > b", "gzip: "),
 ], ids=["notices", "leases", "cut-short", "cut-between-files", "gzip-cut-short"])
 def test_the_sound_part_of_a_damaged_backup_is_merged(net: Network, damage: str, cause: str) -> None:
     router, both = with_backup(net)

@@ -26,7 +26,7 @@ Outcome run(std::vector<std::string> command) {
   const bool succeeded = waitpid(child, &status, 0) == child && status == 0;
   std::array<char, 256> start{};
   std::string_view said(start.data(),
-                              std::max<ssize_t>(pread(output.get(), start.data(), start.size(), 0), 0));
+                        std::max<ssize_t>(pread(output.get(), start.data(), start.size(), 0), 0));
   if (said.starts_with('\n')) said.remove_prefix(1);  // as gzip's complaints do
   return {succeeded, std::string(said.substr(0, said.find('\n')))};
 }

@@ -363,7 +363,9 @@ TEST_F(HistoryTest, NoFlippedBitNamesAWrongPhoneOrHidesOneWithoutAGap) {
 
 TEST_F(HistoryTest, MergesABackupAndLosesNothingOfEitherSide) {
   using enum HistoryFiles::Merged;
-  const auto merge = [&](const std::string& file) { return files_->merge(file, [](size_t) { return true; }); };
+  const auto merge = [&](const std::string& file) {
+    return files_->merge(file, [](size_t) { return true; });
+  };
   const auto copy = [&](const char* from, const char* to) {
     std::filesystem::copy(folder_ + from, folder_ + to);
     return folder_ + to + "/" + to_text(kNoon) + ".2";
