@@ -64,8 +64,7 @@ void hand_over(Backup& backup, const std::string& state_dir, bool force) {
   size_t size = 0;
   for (const auto& [name, bytes] : backup.files) size += bytes.size();
   // Each is on the disk twice while it is merged.
-  if (!fits(2 * size, state_dir))
-    throw std::runtime_error(state_dir + " is too full, so nothing is restored");
+  if (!fits(2 * size, state_dir)) os::fail(ENOSPC, "nothing is restored into " + state_dir);
   try {
     os::make_folders(draft, 0700);
     for (const auto& [name, bytes] : backup.files) os::save_durably(fs::path(draft) / name, bytes);
