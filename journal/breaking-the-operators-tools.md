@@ -7,7 +7,7 @@ at d5621b6b, on a machine with up to four times as much work as cores.
 
 | What was done | What happened | Fix |
 |---|---|---|
-| Restored 2 MB of history onto a 1 MB disk | It filled the disk. The router granted no lease and saved no ban, and refused every later restore. | A restore leaves room for two lease files and 256 kB, and takes the newest history first. |
+| Restored 2 MB of history onto a 1 MB disk | It filled the disk. The router granted no lease and saved no ban, and refused every later restore. | A restore leaves room for two lease files and up to 256 kB, and takes the newest history first. |
 | Restored an old backup after every disk was lost | `history` named phones that had long gone as `then`, with a time of grant that never was. One of those addresses was another phone's by then. | A lease from a disk is `perhaps` until its phone is seen. |
 | Cut a tar file between two of its files, as a broken pipe can | Exit status 0, with no leases restored. GNU tar does not miss its end blocks. | `restore` looks for them. |
 | Unpacked into a full `$TMPDIR` | A sound backup was called damaged. | It names the folder, and changes nothing. |
@@ -45,6 +45,7 @@ Its `ssh` and `systemctl` lines were not run; the test sends the signals itself.
 
 - The first check of the history found 31 "wrong" answers in one run. It took a lease to end when its phone was told, but the table keeps it 2 to 3 s longer.
   It also missed the late ACKs of a router that was starting. With both mended, three answers of 1,440 remained: one lease, listed 2 s too long, just after the recording router's restart. That was not traced.
+- The first fix always kept 256 kB free, and so refused every restore on a disk of that size. It now keeps at most a quarter.
 - One router's backup was expected to bring back the district's leases. It has only that router's share, as the manual now says.
 
 ## Left as it is

@@ -43,7 +43,8 @@ os::Fd take_turn(const std::string& path) {
 bool fits(uintmax_t bytes, const std::string& state_dir) {
   std::error_code absent;
   const uintmax_t leases = fs::file_size(state_dir + "/leases", absent);
-  return bytes + (absent ? 0 : 2 * leases) + kSpareRoom <= fs::space(state_dir).available;
+  const fs::space_info disk = fs::space(state_dir);
+  return bytes + (absent ? 0 : 2 * leases) + std::min(kSpareRoom, disk.capacity / 4) <= disk.available;
 }
 
 // Overwrites nothing of the daemon's. All is synced when this returns, and the daemon merges it within
