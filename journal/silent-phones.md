@@ -80,3 +80,17 @@ In 6,000 later seeds, 57 of 20,719 were for a doubt about the place. The rest ar
 - A router could be told that its location was outdated by its own next one. Contests had hidden that, and now it threw a sleeper off (`found-outdated-by-its-own-next-location`).
 - A phone's old router may take the route back from a rival just as the phone roams, with a version above the new router's. Marking such versions as presumed was reasoned through: it moves the same doubt to a sleeper that crossed a split.
   So that sleeper reconnects, and `address_kept` allows it. Two seeds in 3,000 showed it.
+
+## A phone that comes straight back
+
+The radio tests threw a WPA3 phone off once. It had stayed for a second, was heard meanwhile, and came back 0.63 s after leaving. An access point that still lists such a phone keeps it waiting for a second, and
+reports nothing. The router, in doubt, cleared the entry after 0.7 s. The phone lost 0.2 s more than the wait would have cost, and its supplicant put that access point aside for 10 s.
+
+| Wait before clearing, for a phone that was heard just before its roam | Result |
+|---|---|
+| 0.7 s, as for any doubt | That failure |
+| 0.3 s, as after a plain roam | Not run. It narrows the race, but any return before the clearing still meets it. |
+| **2 s, unless it also arrived just before** | Chosen, and what 0.4.0 did. 4 runs of 4 pass. A sleeper that flits is still asked within 0.7 s. |
+
+This only moves the race: a WPA3 or OWE phone that returns in the second before its entry is cleared still reconnects. The cure is to ask hostapd for the station's `inactive_msec` first, which a
+handshake under way should reset. That is untried.

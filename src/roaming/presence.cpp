@@ -15,6 +15,9 @@ constexpr size_t kMaxStations = 8192;
 constexpr Duration kClockSkew = 750ms;
 // A phone's time to answer after a plain roam. Its entry should be cleared before it can come back.
 constexpr Duration kShortWait = 300ms;
+// The same for one that was here a moment before. If it is straight back, WPA3 keeps it waiting for a second,
+// unseen, and clearing its entry then would throw it off.
+constexpr Duration kLongWait = 2s;
 // A timer that is later than this was stalled, and the phone's frames may be waiting to be read.
 constexpr Duration kStall = 50ms;
 // Routers keep a location that has no lease for at least four times as long.
@@ -363,15 +366,24 @@ Verdict Presence::seek(Station& station, Ipv4 address) {
   return Verdict::take;
 }
 
+// Only a phone that arrived about when it lost its route may be asleep here, and waiting to be asked.
+Duration Presence::time_to_answer(const Station& station) const {
+  const auto before_the_roam = [&](Time seen) {
+    return std::ranges::any_of(station.outbid, [&](const auto& entry) {
+      return seen < table_.clock().time_of(entry.second.version) - kClockSkew;
+    });
+  };
+  const Whereabouts& where = station.where;
+  if (before_the_roam(where.last_seen())) return kShortWait;
+  return before_the_roam(std::max(where.arrived, where.associated)) ? kLongWait : kAnswerWait;
+}
+
 // A phone that is here and asleep ignores probes, but associates again if it is thrown off. One that has gone
 // loses nothing, and its access point stops listing it, and so will report its return.
 void Presence::ask(Station& station) {
   Whereabouts& where = station.where;
   if (station.asked_until == kNever) {
-    const bool roamed = std::ranges::any_of(station.outbid, [&](const auto& entry) {
-      return where.last_seen() < table_.clock().time_of(entry.second.version) - kClockSkew;
-    });
-    station.asked_until = context_.now + (roamed ? kShortWait : kAnswerWait);
+    station.asked_until = context_.now + time_to_answer(station);
     if (station.probe.due() == kNever) probes_.begin(station, kAnswerWait);
   } else if (context_.now > station.asked_until + kStall) {
     station.asked_until = context_.now + kShortWait;

@@ -76,6 +76,7 @@ class Presence {
   Located locate(const Station& station, Ipv4 address) const;
   bool needs_repeating(const Station& station, Ipv4 address) const;
   Verdict seek(Station& station, Ipv4 address);
+  Duration time_to_answer(const Station& station) const;
   void ask(Station& station);
   void announce(Station& station, Ipv4 address);
   void withdraw(Ipv4 address);
