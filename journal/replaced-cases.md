@@ -42,6 +42,8 @@ Of the rewritten tests of history, holds and the border's firewall it compared m
 | A RELEASE ends no claim, in the lab, the audit and the model | Withdrawn | Looser: a released lease now excuses a refusal or a full pool until it runs out. Neither the lab nor the audit checks that delivery stops; a unit test and the real DHCP clients' test do. |
 | A claim that turns from recalled to running is news, on which routers may differ for 5 s | It changes the claim's rank. | Looser by the allowance that a promotion already had. |
 | `may_be_full` lost its branch for declines; a share leaves out smaller pools' broadcast addresses | The branch never ran. Those addresses are not handed out. | As strict. |
+| The audit's `may_be_full` counts no time toward a rest while a whole fragment is off | It failed a right answer after a power cut. | Looser by that time alone, and tried on both sides. It does not ask whether any disk survived. |
+| `tables_equal` lost `renewed_after_end` | Events are now recorded up to each dump. | As strict. Late news must be on record, though at any router. |
 | `miss` beside `violate` | Void runs | It excused two routers that name different winners, and a refusal that none reported. Both fail a void run again. An outage that never ends is still only a miss. |
 | `connection_kept` | New | It can fail: `walk-between-providers` does. It does not check that a connection whose border is lost is ended. |
 | The model's `without_fresh_nonce` and `without_consultation` | They used releases. | As strict. Each has a search with the same bounds that holds. |
@@ -83,3 +85,4 @@ Of the rewritten tests of history, holds and the border's firewall it compared m
 | Missed, undone and unlike switches; counts of crashes | Moved to virtual time | `Switchover.*`, `HoldTest.*` | The same histories, but most no longer on real daemons. |
 | The upgrade from 0.3.0, and the way back | Withdrawn | The same with 0.4.0 | As strict. No test then read a lease file that 0.3.0 wrote; `test_old_disks.py` now does. |
 | Three system tests wait for a state that they read once | They raced. | | As strict: none had a deadline. |
+| The quiet WPA3 phone's stale entry comes from a release | A restarted router now clears it. | | As strict: the same 0.1 s, and one connection. It no longer waits for packets at the other router first. |
