@@ -61,3 +61,11 @@ A promotion has always done the same. The `lease` event now says whether a claim
 
 A file with no deadlines, as 0.3.0 wrote, gets them by the present clock. So a dead lease from one runs for up to a lease length, and loses to running ones.
 If the whole district loses power in that time, both are recalled, and the generation decides. Four tests of the old rank after a blackout went.
+
+## A loser that comes back
+
+The second reader found a step back from 0.4.0. A recalled claim that loses to a running one stays in the tables, since only its phone's router revokes a loser, and its phone is gone. After a blackout both are recalled, and
+generations decide. Those are in the wrong order if the dead claim is from another era: a backup from before every disk was lost, or a file of 0.3.0. `UpgradeExpectedToFail.*` has five such histories.
+
+Unlike the limits, these can be told apart, because routers saw the claim lose. The likely rule is that a fragment of ten revokes a recalled claim which a running firm one has beaten for longer than a merge takes.
+It is untried, and needs the model: the beaten claim's own running record may still be beyond a cut.
