@@ -10,6 +10,7 @@ namespace {
 // An arc is handed out twice only if its old steward has heard of none of this many newcomers and one more.
 constexpr size_t kPredecessors = 3;
 constexpr size_t kPage = 40;
+constexpr size_t kSecondChoices = 64;
 // Nearly every loan has been used or given back by then.
 constexpr Duration kUsualLoan = 20s;
 
@@ -108,10 +109,21 @@ std::optional<Ipv4> Steward::draw(Environment& env, const Borrow& borrow, Grade 
   if (grade == Grade::unused && env.now() < wary_until_) return std::nullopt;
   const Ring::Arc arc = arc_of(env, env.self(), grade);
   const uint32_t start = arc.size > 0 ? env.random(arc.size) : 0;
-  const std::vector<Ipv4> found = env.searches.find(env, {arc, start, grade}, 1, [&](Ipv4 address) {
-    return vacant(env, address, phone, grade) && !reserved(env, address, phone);
-  });
-  return found.empty() ? std::nullopt : std::optional(found.front());
+  const auto find = [&](size_t most) {
+    return env.searches.find(env, {arc, start, grade}, most, [&](Ipv4 address) {
+      return vacant(env, address, phone, grade) && !reserved(env, address, phone);
+    });
+  };
+  // A phone is there on credit, and this router may have lost the only record of its lease.
+  const auto in_use = [&](Ipv4 address) {
+    return env.now() < wary_until_ && env.located(address) && env.claims_at(address).empty();
+  };
+  const std::vector<Ipv4> first = find(1);
+  if (first.empty()) return std::nullopt;
+  if (!in_use(first.front())) return first.front();
+  const std::vector<Ipv4> others = find(kSecondChoices);
+  const auto unused = std::ranges::find_if_not(others, in_use);
+  return unused != others.end() ? *unused : first.front();
 }
 
 void Steward::on_message(Environment& env, RouterId from, const Borrow& borrow) {
