@@ -137,3 +137,15 @@ At cbb9c24, 17 of those still fail. The first three rows are the only ones that 
 | 5 | A new phone waits for an address | Probably `lone-router-meets-a-split-district` |
 | 1 | A new phone gets no offer behind slow links | Probably `last-addresses-behind-slow-links` |
 | 3 | A tentative lease is not promoted | Probably `former-owner-that-knew-its-heir` |
+
+## Three seeds before 0.5
+
+| Seed | What happens | Verdict |
+|---|---|---|
+| `--sleepers` 630202195 | A lone router's disk loses the only copy of a lease, and the address is granted again. | A [limit](limits-of-leases.md), since the phone has left and no other address is free. Shrinking it found a bug, below. |
+| `--conflicts` 650101306 | A router that lost its disk takes an absent one for a former owner. That is back 1.5 s after the start of the router between them, and a phone names a lapsed address 9.5 s later. | Known: `named-address-while-a-former-owner-counts`. It holds if the start is 1.3 s earlier. It is no regression, though 81da8e1 passes that seed: the shrunk file fails on 4 of 60 seeds, and on 14 there. |
+| 43102869 | Three routers that had never all met do so just after cuts. Each learns of an absent former owner, so a duplicate's loser waits 191 s for an address. | Known: `three-routers-whose-arcs-are-all-taken`. It holds if they have met before, and fails on 81da8e1 too. |
+
+**The bug.** In the shrunk 630202195 the first phone stayed, on credit, and other addresses were free. Only the unused grade looked at locations, and a router that has restarted lends none of that grade.
+So the rule that allows for a lost disk made it draw blindly. For those 3 minutes a steward now prefers, among up to 64 free addresses, one that does not have a location without a record.
+It is a preference and no bar, or a station that moves from address to address could empty the pool. `lone-router-loses-its-disk-among-phones` broke `lease_saved` on 20 of 20 seeds, and now holds on 40 of 40.

@@ -28,4 +28,4 @@ The guards had also kept a renewal that waited in a stalled router from undoing 
 | Stamp the decline with the present time | By reasoning, it would then end a new tentative lease with another nonce from the same tick. |
 
 **Still so.** A decline or revocation supersedes an earlier record of its phone with another nonce that it outlasts by 30 s. A router that starts alone, with a clock that lags, can give that phone the same address again with an earlier stamp.
-The ending then takes that lease at the merge. It is an address that the phone has declined or lost.
+The ending then takes that lease at the merge. It is an address that the phone has declined or lost (`EarlierDeclineExpectedToFail.*`, for a decline).

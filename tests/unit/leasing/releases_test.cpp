@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/roaming/street.hpp"
 
 namespace tidemesh::roaming::test {
@@ -73,7 +75,7 @@ struct EarlierRelease : Street {
     EXPECT_TRUE(run_until(4s, [&] { return guest.acks > before; }));
     guest.address = posts[guest.at].router->leases(guest.mac).at(0).address;
   }
-  bool next_lease_stands(Phone& guest) {
+  bool next_lease_stands(Phone& guest, DhcpType ending = DhcpType::release) {
     mend(0);
     run(6s);
     cut(0);
@@ -83,7 +85,9 @@ struct EarlierRelease : Street {
     ask_for_lease(guest);
     run(6s);
     EXPECT_EQ(lease(5, guest).state, LeaseView::State::firm);
-    send(guest, Dhcp{.type = DhcpType::release, .from = guest.mac, .ciaddr = guest.address}.frame());
+    send(guest, ending == DhcpType::decline
+                    ? naming(ending, guest.mac, guest.address).frame()
+                    : Dhcp{.type = ending, .from = guest.mac, .ciaddr = guest.address}.frame());
     run(1s);
     start(0);
     run(5s);
@@ -141,6 +145,19 @@ TEST_F(EarlierRelease, SparesALeaseFromALoneRouterThatHasRenewedTheOneOnItsDisk)
   mend(0);
   run(11s);
   EXPECT_TRUE(std::ranges::any_of(posts[5].router->leases(guest.mac), &LeaseView::holder));
+}
+
+using EarlierDeclineExpectedToFail = EarlierRelease;
+
+TEST_F(EarlierDeclineExpectedToFail, SparesALeaseFromARouterThatStartedAloneAfterIt) {
+  cut(0);
+  run(5s);
+  Phone& guest = stranger(1, {});
+  discover(guest);
+  const Ipv4 declined = guest.address;
+  const bool stands = next_lease_stands(guest, DhcpType::decline);
+  ASSERT_EQ(guest.address, declined);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stands), "stands");
 }
 
 // After so short a stall the router does not catch up before it serves.
