@@ -86,3 +86,4 @@ Of the rewritten tests of history, holds and the border's firewall it compared m
 | The upgrade from 0.3.0, and the way back | Withdrawn | The same with 0.4.0 | As strict. No test then read a lease file that 0.3.0 wrote; `test_old_disks.py` now does. |
 | Three system tests wait for a state that they read once | They raced. | | As strict: none had a deadline. |
 | The quiet WPA3 phone's stale entry comes from a release | A restarted router now clears it. | | As strict: the same 0.1 s, and one connection. It no longer waits for packets at the other router first. |
+| The promise tester's IPv6-only sleeper, which must not be thrown off for a prefix that it gave up across a split | Withdrawn: a sleeper with a lost lease beside a won one is made to reconnect | `sleeper-on-a-lost-lease-that-looks-older`, `AddressKept.LetsASleeperBeThrownOffAtGrowingGapsForAnotherClaimThatHasLost` | Looser by that one deauthentication. The operator's tester saw the phone back in 0.3 s, with the same address. |
