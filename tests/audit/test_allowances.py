@@ -645,3 +645,18 @@ def test_a_phone_that_has_declined_an_address_twice_does_not_get_it_again_by_a_w
     seen(ack(55, 4, 5, D, FIRM), Sight(55.1, 4, "declined", 5, D), ack(62, 5, 5, D, FIRM)._replace(named=D),
          Sight(63, 5, "declined", 5, D), ack(79, 5, 5, D, FIRM)._replace(named=D, afresh=True))(record)
     assert fails("dhcp.declined_rests", record)
+
+
+@pytest.mark.parametrize("kind, came_from, stood_s, deauths, excused", [
+    ("Sleeper", 10, 5, [51], True), ("Phone", 10, 5, [51], False), ("Sleeper", 8, 5, [51], False),
+    ("Sleeper", 10, 5, [49], False), ("Sleeper", 10, 5, [61], False), ("Sleeper", 10, 5, [51, 55], False),
+    ("Sleeper", 8, 1, [42], True), ("Sleeper", 8, 3, [42], False), ("Sleeper", 8, 1, [40.5], False),
+    ("Sleeper", 8, 1, [51], False)])
+def test_a_sleeper_is_thrown_off_once_and_only_while_its_place_is_in_doubt(
+        kind: str, came_from: int, stood_s: int, deauths: list[float], excused: bool) -> None:
+    record = correct()
+    record.kinds = ["Phone"] * 4 + [kind]
+    seen(Sight(40 - stood_s, 4, "associated", came_from), ack(40.01 - stood_s, 4, came_from, D, FIRM),
+         Sight(39.9, 4, "left", came_from), Sight(40, 4, "associated", 7),
+         *(Sight(t, 4, "deauth", 7, D) for t in deauths))(record)
+    assert fails("address_kept.not_refused", record) != excused

@@ -5,6 +5,7 @@ import math
 
 from ..claims import ROUNDING_S
 from ..holds import Hold, Stay
+from ..kinds import AWAKE_S
 from ..record import Record, Sight
 from ..share import in_doubt, long_gone, share_of, steward_of
 from ..truth import ENDS, MERGE_S
@@ -146,6 +147,32 @@ def cleared_by(case: Inquiry, phone: int, left: Stay, back: Stay) -> float:
     return max(left.end + MERGE_S, seen + ROAM_S + ASKING_S if seen < math.inf else 0)
 
 
+def place_in_doubt(case: Inquiry, phone: int, stay: Stay, t: float) -> bool:
+    """It has just come from another router, or one that missed its leaving has just come back in reach."""
+    if t < max(stay.start, case.truth.at(t).woke[stay.router]) + MERGE_S and any(
+            sight.saw in ("associated", "ack") and sight.router != stay.router
+            and stay.start - ROAM_S < sight.t <= stay.start for sight in case.holds.sights[phone]):
+        return True
+    partings = [(left.router, max(stay.start, epoch.t)) for left in case.holds.stays[phone]
+                if left.router != stay.router and stay.start - case.record.lease_s < left.end <= stay.start
+                for epoch in case.truth.during(stay.start, min(t, stay.start + ROAM_S))
+                if left.router not in epoch.fragment[stay.router]]
+    return any(t - MERGE_S < case.truth.met(router, stay.router, since, t + FLIGHT_S) < math.inf
+               for router, since in partings)
+
+
+def asked_where_it_is(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
+    """A sleeper can say where it is, and which address it uses, only by associating again."""
+    sights = [sight for sight in case.holds.sights[hold.phone] if sight.t < t]
+    # It is asked once: the next association is the answer.
+    if hold.kind != "Sleeper" or any(sight.saw == "deauth" and sight.t > t - MERGE_S for sight in sights):
+        return False
+    awake = any(sight.saw in ("associated", "ack") and sight.t > t - AWAKE_S for sight in sights)
+    other_lost = any(old.address != hold.address and t < old.acks[-1].t + case.record.lease_s
+                     and case.named_loser(old, t + ASKING_S) for old in case.holds.of[hold.phone])
+    return not awake and (place_in_doubt(case, hold.phone, stay, t) or other_lost)
+
+
 def may_be_thrown_off(case: Inquiry, hold: Hold, deauth: Sight) -> bool:
     """A router clears a phone that has roamed away from its access point's list, and may cross its return."""
     t, router = deauth.t, deauth.router
@@ -161,7 +188,8 @@ def may_be_thrown_off(case: Inquiry, hold: Hold, deauth: Sight) -> bool:
         for probes in case.borrowed.values() for probe in probes)
     # A station that has gone silent may only be asleep.
     return crossed or lost or strayed or case.cloned(hold.phone, t) \
-        or case.shares_credit(hold, router, t, case.record.lease_s)
+        or case.shares_credit(hold, router, t, case.record.lease_s) \
+        or bool(stays) and asked_where_it_is(case, hold, stays[-1], t)
 
 
 def check_endings(case: Inquiry) -> None:
