@@ -41,6 +41,14 @@ Leaving the firm holder unnamed was the source of three of four faults. "The fir
 
 The model was not used: it has no locations. The simulator looks for loops in the tables throughout each run.
 
+## Holds that added up
+
+The explorer's 12,000 seeds missed this, and the audit on real daemons met it in 2 runs of 8. After a merge one router's locations crossed the other side at one hop every 3 s, and the far end had them after 13 s.
+
+In the run that was traced, the firm phone's router had been on the rival's side all along, and had taken that location long before. It therefore had nothing to outbid, and never answered. Each router waited its 3 s in turn.
+Answering that case too would have left the next unanswered one just as bad. So the 3 s now count from when the rival's router comes in reach, which is nearly the same moment everywhere.
+The price is that a location which catch-up brings later than that is not held. No small test shows the fault.
+
 ## What is left
 
 There is no hold with plain routes, or against a rival whose own lease is firm. One rival in 32,767 has the firm phone's hash. In each case the packets go astray as before, until the firm phone's router hears.

@@ -29,3 +29,12 @@ The guards had also kept a renewal that waited in a stalled router from undoing 
 
 **Still so.** A decline or revocation supersedes an earlier record of its phone with another nonce that it outlasts by 30 s. A router that starts alone, with a clock that lags, can give that phone the same address again with an earlier stamp.
 The ending then takes that lease at the merge. It is an address that the phone has declined or lost (`EarlierDeclineExpectedToFail.*`, for a decline).
+
+## A fuller pool shows an old waste
+
+With no releases, the audit's /24 is full for longer. In one run, four phones asked at a cut-off router and left. Their exchanges went on, got the first free addresses at the merge, and kept them until 16 s after they had asked, while three other phones waited over 6 s.
+
+Keeping an offer for only 2 s in a tight pool was tried. The model then no longer reached the fault that `without_dated_answer` must find, so it was dropped.
+
+A smaller pool's broadcast address is refused to a phone that asks for it, but can still be drawn as an unused one. The one-line fix takes two addresses from a /26.
+`found-last-addresses-beyond-slow-links` then fails on 6 seeds of 40, its own among them, against 2 before and 2 on 0.4.0. That wait for the last addresses must be mended first.

@@ -87,3 +87,4 @@ Of the rewritten tests of history, holds and the border's firewall it compared m
 | Three system tests wait for a state that they read once | They raced. | | As strict: none had a deadline. |
 | The quiet WPA3 phone's stale entry comes from a release | A restarted router now clears it. | | As strict: the same 0.1 s, and one connection. It no longer waits for packets at the other router first. |
 | The promise tester's IPv6-only sleeper, which must not be thrown off for a prefix that it gave up across a split | Withdrawn: a sleeper with a lost lease beside a won one is made to reconnect | `sleeper-on-a-lost-lease-that-looks-older`, `AddressKept.LetsASleeperBeThrownOffAtGrowingGapsForAnotherClaimThatHasLost` | Looser by that one deauthentication. The operator's tester saw the phone back in 0.3 s, with the same address. |
+| The audit's `may_be_thrown_off` | It lacked the rule that a sleeper in doubt is made to reconnect, and failed a run for two that met it. | `asked_where_it_is`, with ten hand-made records | A third reader found three ways in which it was wider than the rule. They were closed, and one was then reopened for a start of the phone's own router, as the lab has it; nobody has read that. A sleeper with a lost lease may be thrown off every 10 s, where the gaps should double. |

@@ -66,6 +66,7 @@ void Flood::review(NeighbourId neighbour) {
 }
 
 void Flood::on_next_hop_changed(Anchor anchor) {
+  usurpers_.on_next_hop_changed(anchor);
   table_.absences().on_route(anchor, mesh_.next_hop(anchor).has_value());
   const LogId log{anchor, kLocations};
   if (std::ranges::any_of(open_, [&](NeighbourId n) { return offers(n, log); })) on_behind_(log, false);

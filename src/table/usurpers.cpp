@@ -5,7 +5,8 @@ namespace {
 
 // The warning is repeated this often.
 constexpr Duration kLookGap = 150ms;
-// The rest of the log has to arrive within a merge's 10 s.
+// The rest of the log has to arrive within a merge's 10 s. This counts from the merge, since each router
+// along the way would otherwise add its own wait.
 constexpr Duration kLongestHold = 3s;
 
 }  // namespace
@@ -22,7 +23,23 @@ bool Usurpers::usurps(const Move& move) const {
          (current.anchor == kSelf || mesh_.next_hop(current.anchor));
 }
 
+void Usurpers::on_next_hop_changed(Anchor origin) {
+  if (holds_until_.size() <= origin) holds_until_.resize(origin + 1, kNever);
+  Time& until = holds_until_[origin];
+  until = mesh_.next_hop(origin) ? std::min(until, context_.now + kLongestHold) : kNever;
+}
+
+void Usurpers::forget(Anchor origin) {
+  held_.erase(origin);
+  if (origin < holds_until_.size()) holds_until_[origin] = kNever;
+}
+
+bool Usurpers::too_late(Anchor origin) const {
+  return origin < holds_until_.size() && context_.now >= holds_until_[origin];
+}
+
 std::optional<Run> Usurpers::hold(Anchor origin, const Run& run) {
+  if (too_late(origin)) return std::nullopt;
   const auto before = held_.find(origin);
   const Mark judged =
       std::max(table_.mark({origin, kLocations}), before != held_.end() ? before->second.to : 0);
@@ -52,7 +69,8 @@ bool Usurpers::holds(Anchor origin) const {
 
 void Usurpers::look(Anchor origin) {
   Held& held = held_.at(origin);
-  std::erase_if(held.moves, [&](const Move& move) { return context_.now >= held.until || !usurps(move); });
+  const bool over = context_.now >= held.until || too_late(origin);
+  std::erase_if(held.moves, [&](const Move& move) { return over || !usurps(move); });
   if (held.moves.empty()) return on_released_(origin);
   std::ranges::for_each(held.moves, warn_);
   context_.after(held.look, kLookGap, [=, this] { look(origin); });

@@ -27,7 +27,8 @@ class Usurpers {
   // Of a run of locations: the part before its first usurper, if it has one. The log is then held.
   std::optional<Run> hold(Anchor origin, const Run& run);
   bool holds(Anchor origin) const;
-  void forget(Anchor origin) { held_.erase(origin); }
+  void on_next_hop_changed(Anchor origin);
+  void forget(Anchor origin);
 
  private:
   struct Held {
@@ -38,6 +39,7 @@ class Usurpers {
   };
 
   bool usurps(const Move& move) const;
+  bool too_late(Anchor origin) const;
   void look(Anchor origin);
 
   Context& context_;
@@ -45,7 +47,8 @@ class Usurpers {
   const mesh::Mesh& mesh_;
   Warn warn_;
   std::function<void(Anchor origin)> on_released_;
-  std::map<Anchor, Held> held_;  // at most one for each anchor
+  std::map<Anchor, Held> held_;    // at most one for each anchor
+  std::vector<Time> holds_until_;  // by anchor; kNever while it is out of reach
 };
 
 }  // namespace tidemesh::table

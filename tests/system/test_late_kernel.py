@@ -54,6 +54,9 @@ def test_phones_take_a_new_way_out_while_the_kernel_is_busy(net: Network) -> Non
         slow.run("ip address add 192.0.2.1/32 dev lo")  # a notice, which must not make the loop wait
         for address in [SERVER, SERVER6]:
             phone.wait_to_ping(address, timeout=10)
+    wait_for("its own packets to follow", lambda: goes_by(slow, third))
+    for address in [SERVER, SERVER6]:
+        phone.wait_to_ping(address, timeout=10)
 
 
 def test_the_event_loop_leaves_changes_of_route_to_a_thread(net: Network) -> None:

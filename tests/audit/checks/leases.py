@@ -149,12 +149,17 @@ def cleared_by(case: Inquiry, phone: int, left: Stay, back: Stay) -> float:
 
 def place_in_doubt(case: Inquiry, phone: int, stay: Stay, t: float) -> bool:
     """It has just come from another router, or one that missed its leaving has just come back in reach."""
-    if t < max(stay.start, case.truth.at(t).woke[stay.router]) + MERGE_S and any(
+    asked_from = max(case.truth.met(stay.router, stay.router, stay.start, t), stay.start, *(
+        fault.t for fault in case.record.faults if fault[1:3] == ("start", stay.router) and fault.t < t))
+    if t < asked_from + MERGE_S and any(
             sight.saw in ("associated", "ack") and sight.router != stay.router
             and stay.start - ROAM_S < sight.t <= stay.start for sight in case.holds.sights[phone]):
         return True
     partings = [(left.router, max(stay.start, epoch.t)) for left in case.holds.stays[phone]
                 if left.router != stay.router and stay.start - case.record.lease_s < left.end <= stay.start
+                and not (left.end + ROAM_S < stay.start and all(
+                    left.router in epoch.fragment[stay.router]
+                    for epoch in case.truth.during(left.end, left.end + ROAM_S)))
                 for epoch in case.truth.during(stay.start, min(t, stay.start + ROAM_S))
                 if left.router not in epoch.fragment[stay.router]]
     return any(t - MERGE_S < case.truth.met(router, stay.router, since, t + FLIGHT_S) < math.inf
@@ -168,7 +173,7 @@ def asked_where_it_is(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
     if hold.kind != "Sleeper" or any(sight.saw == "deauth" and sight.t > t - MERGE_S for sight in sights):
         return False
     awake = any(sight.saw in ("associated", "ack") and sight.t > t - AWAKE_S for sight in sights)
-    other_lost = any(old.address != hold.address and t < old.acks[-1].t + case.record.lease_s
+    other_lost = any(old.address != hold.address and old.start < t < old.acks[-1].t + old.acks[-1].lease_s
                      and case.named_loser(old, t + ASKING_S) for old in case.holds.of[hold.phone])
     return not awake and (place_in_doubt(case, hold.phone, stay, t) or other_lost)
 

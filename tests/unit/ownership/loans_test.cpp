@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "counter.hpp"
 #include "ownership/vacancy.hpp"
 
@@ -170,6 +172,13 @@ TEST_F(Loans, TheBroadcastAddressOfASmallerPoolIsKeptByItsPhoneButGivenToNoOther
     EXPECT_TRUE(may_keep(*this, chosen.pool.at(size - 1), kPhone));
     EXPECT_TRUE(vacant(*this, chosen.pool.at(size), kPhone));
   }
+}
+
+struct LoansExpectedToFail : Loans {};
+
+TEST_F(LoansExpectedToFail, TheBroadcastAddressOfASmallerPoolIsNotDrawnAsAnUnusedOne) {
+  const bool drawn = vacant(*this, chosen.pool.at(1023), kPhone, Grade::unused);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(drawn), "drawn");
 }
 
 }  // namespace
