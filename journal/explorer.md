@@ -149,3 +149,13 @@ At cbb9c24, 17 of those still fail. The first three rows are the only ones that 
 **The bug.** In the shrunk 630202195 the first phone stayed, on credit, and other addresses were free. Only the unused grade looked at locations, and a router that has restarted lends none of that grade.
 So the rule that allows for a lost disk made it draw blindly. For those 3 minutes a steward now prefers, among up to 64 free addresses, one that does not have a location without a record.
 It is a preference and no bar, or a station that moves from address to address could empty the pool. `lone-router-loses-its-disk-among-phones` broke `lease_saved` on 20 of 20 seeds, and now holds on 40 of 40.
+
+## 50,000 seeds after the new rules
+
+At e5cf3b43: 25,000 of the full mix, 12,000 each of `--conflicts` and `--sleepers`, and 500 each of `--slow` and `--delays`. None lost a lease, granted an address twice, misdelivered or looped. Eight missed a deadline. None of them is traced.
+
+| What | Seeds | On 0.4.0 |
+|---|---|---|
+| A new phone waits for an address | 770300609; `--conflicts` 770260985, 770360187, 770760955 | The last three fail alike. |
+| A lease is not promoted | 770900080; `--conflicts` 770160802 | The first fails alike. |
+| A loser is not deauthenticated in time | `--conflicts` 770460246; `--sleepers` 770950526 | Both fail. On 30 other seeds, each scenario fails 3 times with either release. |
