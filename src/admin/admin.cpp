@@ -4,7 +4,8 @@
 
 namespace tidemesh::admin {
 
-Admin::Admin(Context& context, babel::Speaker& speaker, mesh::Mesh& mesh)
+Admin::Admin(Context& context, babel::Speaker& speaker, mesh::Mesh& mesh, mesh::Standings& standings,
+             mesh::Borders& borders)
     : context_(context),
       speaker_(speaker),
       channels_(context, mesh, *this),
@@ -20,7 +21,7 @@ Admin::Admin(Context& context, babel::Speaker& speaker, mesh::Mesh& mesh)
                 border.on_news();
                 switchover.on_notices();
               }),
-      border(context, speaker, mesh, notices),
+      border(context, speaker, mesh, notices, standings, borders),
       switchover(context, notices, [this] { return views.status(); }) {}
 
 void Admin::on_neighbour_up(NeighbourId neighbour, RouterId id) {

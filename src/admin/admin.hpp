@@ -30,7 +30,8 @@ class Admin final : Channels::Listener {
     std::function<Staged()> staged = [] { return Staged(); };
   };
 
-  Admin(Context& context, babel::Speaker& speaker, mesh::Mesh& mesh);
+  Admin(Context& context, babel::Speaker& speaker, mesh::Mesh& mesh, mesh::Standings& standings,
+        mesh::Borders& borders);
 
   void on_neighbour_up(NeighbourId neighbour, RouterId id);
   void on_neighbour_down(NeighbourId neighbour);

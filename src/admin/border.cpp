@@ -18,13 +18,20 @@ constexpr Duration kStalled = 3s;
 }  // namespace
 
 // One with a preference may turn out to be a standby, whose NAT would break the connections that cross it.
-Border::Border(Context& context, babel::Speaker& speaker, const mesh::Mesh& mesh, Notices& notices)
-    : context_(context), speaker_(speaker), mesh_(mesh), notices_(notices) {
+Border::Border(Context& context, babel::Speaker& speaker, const mesh::Mesh& mesh, Notices& notices,
+               mesh::Standings& standings, mesh::Borders& borders)
+    : context_(context),
+      speaker_(speaker),
+      mesh_(mesh),
+      notices_(notices),
+      standings_(standings),
+      borders_(borders) {
   if (!context_.settings.uplink_preference) context_.host.forwarding().open_uplink(true);
 }
 
 void Border::on_upstream(Upstreams states) {
   own_.upstream = states;
+  standings_.publish(states, context_.settings.uplink_preference.value_or(100));
   if (!context_.settings.uplink_preference) own_.active = true;
   announce();
   if (context_.settings.uplink_preference) decide();

@@ -2,7 +2,7 @@
 
 #include "admin/notices.hpp"
 #include "admin/rows.hpp"
-#include "core/upstreams.hpp"
+#include "mesh/borders.hpp"
 
 namespace tidemesh::admin {
 
@@ -15,7 +15,10 @@ class Border {
   // Two that meet after a split first hear each other's latest word.
   static constexpr Duration kYieldAfter = 1500ms;
 
-  Border(Context& context, babel::Speaker& speaker, const mesh::Mesh& mesh, Notices& notices);
+  Border(Context& context, babel::Speaker& speaker, const mesh::Mesh& mesh, Notices& notices,
+         mesh::Standings& standings, mesh::Borders& borders);
+
+  const mesh::Borders& borders() const { return borders_; }
 
   void on_upstream(Upstreams states);
   // A notice, or a route to some router, has changed.
@@ -66,6 +69,8 @@ class Border {
   babel::Speaker& speaker_;
   const mesh::Mesh& mesh_;
   Notices& notices_;
+  mesh::Standings& standings_;
+  const mesh::Borders& borders_;
   Standing own_;
   // The routers that it served before it restarted, if it was active and nobody has relieved it.
   std::optional<uint32_t> resuming_;

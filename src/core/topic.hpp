@@ -27,6 +27,8 @@ enum class Topic : uint8_t {
   compare,
   forming,
   former_eras,
+  standings = 14,
+  standings_heard,
   // To any router.
   handed_over = 32,
   outdated,

@@ -12,9 +12,11 @@ struct Upstreams {
   Upstreams(Upstream by_ipv4, Upstream by_ipv6) : v4(by_ipv4), v6(by_ipv6) {}
 
   Upstream of(bool is_v4) const { return is_v4 ? v4 : v6; }
+  bool silent(bool is_v4) const { return is_v4 ? v4_silent : v6_silent; }
   Upstream best() const { return std::max(v4, v6); }
   Upstream worst() const { return std::min(v4, v6); }
   auto operator<=>(const Upstreams&) const = default;
+  auto fields() { return std::tie(v4, v4_silent, v6, v6_silent); }
 
   // In the order in which they rank borders. A doubtful way may yet work, and is better than one that is seen
   // to refuse phones' packets.
@@ -22,6 +24,9 @@ struct Upstreams {
   bool v4_takes_packets = true;
   Upstream v6;
   bool v6_takes_packets = true;
+  // Doubtful, and with no sign of life for longer than loss or load would explain.
+  bool v4_silent = false;
+  bool v6_silent = false;
 };
 
 }  // namespace tidemesh

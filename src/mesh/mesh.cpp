@@ -357,6 +357,8 @@ std::optional<Anchor> Mesh::theirs(NeighbourId neighbour, Anchor ours) const {
 
 std::optional<NeighbourId> Mesh::next_hop(Anchor anchor) const { return parts_->routes.next_hop(anchor); }
 
+uint32_t Mesh::metric(Anchor anchor) const { return parts_->routes.metric(anchor); }
+
 bool Mesh::has_trail(Anchor anchor) const { return parts_->routes.has_trail(anchor); }
 
 std::optional<NeighbourId> Mesh::last_hop(Anchor anchor) const { return parts_->routes.last_hop(anchor); }

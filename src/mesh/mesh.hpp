@@ -101,6 +101,7 @@ class Mesh {
   std::optional<Anchor> theirs(NeighbourId neighbour, Anchor ours) const;
 
   std::optional<NeighbourId> next_hop(Anchor anchor) const;
+  uint32_t metric(Anchor anchor) const;  // through the next hop, or 0 with none
   // A retracted route leaves a trail: packets still go to its last next hop, toward where the router was.
   // That cannot loop, and takes them to where its phones have most likely gone.
   bool has_trail(Anchor anchor) const;

@@ -2,6 +2,7 @@
 
 #include "admin/admin.hpp"
 #include "leasing/leasing.hpp"
+#include "mesh/borders.hpp"
 #include "mesh/namesakes.hpp"
 #include "roaming/presence.hpp"
 #include "router/router.hpp"
@@ -20,12 +21,14 @@ class Router::Parts final : babel::Speaker::Listener,
   // Every input begins with this.
   Parts& at(Time now);
   Time poll();
-  void on_uplink(Upstreams states);
+  void on_uplink(std::optional<Upstreams> states);
 
   Context context;
   babel::Speaker speaker;
   mesh::Mesh mesh;
   mesh::Namesakes namesakes{context, mesh};
+  mesh::Standings standings{context, mesh};
+  mesh::Borders borders{context, mesh, standings};
   admin::Admin admin;
   access::Server server;
 
@@ -151,7 +154,7 @@ class Router::Parts final : babel::Speaker::Listener,
   std::map<Ipv4, Mac> served_before_;  // by the last daemon, until this one has caught up
   std::set<Ipv4> used_before_;         // as Preserved::in_use
   Time due_;
-  Upstreams upstream_;
+  std::optional<Upstreams> upstream_;  // none unless this is a border
 };
 
 }  // namespace tidemesh

@@ -13,7 +13,9 @@ class AdminNode final : babel::Speaker::Listener, mesh::Mesh::Listener {
   AdminNode(Context& context, const Key& entropy)
       : speaker(context, *this, entropy),
         mesh(context, speaker, *this),
-        admin(context, speaker, mesh),
+        standings(context, mesh),
+        borders(context, mesh, standings),
+        admin(context, speaker, mesh, standings, borders),
         context_(context) {
     admin.installation.version = "0.3.0";
     admin.views = {[this] { return StatusView{.ready = true, .phones = phones}; },
@@ -24,11 +26,15 @@ class AdminNode final : babel::Speaker::Listener, mesh::Mesh::Listener {
     speaker.poll();
     admin.switchover.poll();
     context_.timers.run(context_.now);
-    return std::min({mesh.poll(), speaker.flush(), context_.timers.next()});
+    const Time due = mesh.poll();
+    borders.poll();
+    return std::min({due, speaker.flush(), context_.timers.next()});
   }
 
   babel::Speaker speaker;
   mesh::Mesh mesh;
+  mesh::Standings standings;
+  mesh::Borders borders;
   admin::Admin admin;
   size_t phones = 0;
   std::optional<RouterId> phone_at;  // where this router believes every address to be
@@ -45,9 +51,11 @@ class AdminNode final : babel::Speaker::Listener, mesh::Mesh::Listener {
 
   void on_neighbour_up(NeighbourId neighbour, RouterId id) override {
     mesh.on_neighbour_up(neighbour, id);
+    standings.on_neighbour_up(neighbour, id);
     admin.on_neighbour_up(neighbour, id);
   }
   void on_neighbour_down(NeighbourId neighbour) override {
+    standings.on_neighbour_down(neighbour);
     admin.on_neighbour_down(neighbour);
     mesh.on_neighbour_down(neighbour);
   }
@@ -55,8 +63,15 @@ class AdminNode final : babel::Speaker::Listener, mesh::Mesh::Listener {
   void on_message(NeighbourId neighbour, Bytes message, bool multicast) override {
     mesh.on_message(neighbour, message, multicast);
   }
-  void on_next_hop_changed(Anchor anchor) override { admin.on_next_hop_changed(anchor); }
-  void on_direct(NeighbourId neighbour, Reader& in) override { admin.on_direct(neighbour, in); }
+  void on_next_hop_changed(Anchor anchor) override {
+    standings.on_next_hop_changed(anchor);
+    admin.on_next_hop_changed(anchor);
+  }
+  void on_direct(NeighbourId neighbour, Reader& in) override {
+    if (admin.on_direct(neighbour, in)) return;
+    const auto topic = static_cast<Topic>(in.u8());
+    dispatch(standings, neighbour, topic, in);
+  }
 
   void on_routed(RouterId, Reader&) override {}
   void on_rival_origin(const Prefix&, RouterId) override {}

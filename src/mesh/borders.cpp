@@ -1,0 +1,71 @@
+#include "mesh/borders.hpp"
+
+namespace tidemesh::mesh {
+namespace {
+
+// A distance may change while its next hop stays, and nothing says so.
+constexpr Duration kReviewEvery = 1s;
+
+}  // namespace
+
+const Borders::Entry* Borders::find(ExitId exit) const {
+  const auto found = std::ranges::lower_bound(entries_, exit, {}, &Entry::exit);
+  return found != entries_.end() && found->exit == exit ? &*found : nullptr;
+}
+
+bool Borders::serves(ExitId exit, bool v4) const {
+  const Entry* entry = find(exit);
+  if (entry == nullptr || !entry->anchor || entry->upstream.of(v4) == Upstream::down) return false;
+  const std::optional<ExitId> other = best(v4);
+  return !entry->upstream.silent(v4) || (other && find(*other)->upstream.of(v4) != Upstream::working);
+}
+
+// Of a border's runs, one in reach counts, and of those the last that was heard of.
+std::vector<Borders::Entry> Borders::list() const {
+  std::vector<Entry> entries;
+  std::pair<Time, Time> latest;
+  for (const auto& [id, known] : standings_.known()) {
+    const std::pair recency(known.lost.value_or(kNever), known.heard);
+    if (!entries.empty() && entries.back().exit == id.hardware()) {
+      if (recency < latest) continue;
+      entries.pop_back();
+    }
+    latest = recency;
+    entries.push_back({id.hardware(), known.standing.upstream, known.standing.preference,
+                       known.lost ? std::nullopt : mesh_.find(id)});
+  }
+  return entries;
+}
+
+std::optional<ExitId> Borders::choose(bool v4) const {
+  const auto rank = [&](const Entry& entry) {
+    return std::tuple(entry.upstream.of(v4), !entry.upstream.silent(v4), entry.preference,
+                      -int64_t{mesh_.metric(entry.anchor.value())});
+  };
+  const Entry* best = nullptr;
+  for (const Entry& entry : entries_) {
+    if (!entry.anchor || entry.upstream.of(v4) == Upstream::down) continue;
+    if (best == nullptr || rank(entry) > rank(*best)) best = &entry;
+  }
+  return best == nullptr ? std::nullopt : std::optional(best->exit);
+}
+
+void Borders::poll() {
+  const bool due = context_.now >= review_at_;
+  if (due) {
+    review_at_ = context_.now + kReviewEvery;
+    standings_.forget_the_long_lost();
+  }
+  bool changed = false;
+  if (standings_.take_change()) {
+    const std::vector<Entry> before = std::exchange(entries_, list());
+    changed = before != entries_;
+  } else if (!due) {
+    return;
+  }
+  const std::array best{choose(false), choose(true)};
+  if (std::exchange(best_, best) == best && !changed) return;
+  for (const auto& on_change : watchers_) on_change();
+}
+
+}  // namespace tidemesh::mesh

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "mesh/standings.hpp"
+
+namespace tidemesh::mesh {
+
+// A border's name, which outlasts its restarts: RouterId::hardware().
+using ExitId = uint32_t;
+
+inline constexpr size_t kMaxBorders = 256;
+
+// The district's borders as this router sees them, and its choice among them.
+class Borders {
+ public:
+  struct Entry {
+    ExitId exit = 0;
+    Upstreams upstream;  // as last heard
+    uint8_t preference = 0;
+    std::optional<Anchor> anchor;  // while it is in reach; kSelf if it is this router
+    bool operator==(const Entry&) const = default;
+  };
+
+  Borders(Context& context, const Mesh& mesh, Standings& standings)
+      : context_(context), mesh_(mesh), standings_(standings) {}
+
+  // Where a new connection should leave: by state, then preference, then distance. With none, packets follow
+  // the default route, which may be a stock Babel router's.
+  std::optional<ExitId> best(bool v4) const { return best_.at(v4 ? 1 : 0); }
+  // False while the exit is lost to its connections: it is out of reach, or down, or silent while another
+  // works. A mere doubt loses nothing, and neither does the silence of the last way out.
+  bool serves(ExitId exit, bool v4) const;
+  // In order of id, with those that have been out of reach for under ten minutes.
+  const std::vector<Entry>& all() const { return entries_; }
+  const Entry* find(ExitId exit) const;
+  // Called from poll() when any answer above has changed.
+  void watch(std::function<void()> on_change) { watchers_.push_back(std::move(on_change)); }
+
+  // Needs no wake-up of its own.
+  void poll();
+
+ private:
+  std::vector<Entry> list() const;
+  std::optional<ExitId> choose(bool v4) const;
+
+  Context& context_;
+  const Mesh& mesh_;
+  Standings& standings_;
+  std::vector<Entry> entries_;
+  std::array<std::optional<ExitId>, 2> best_;  // IPv6, then IPv4
+  std::vector<std::function<void()>> watchers_;
+  Time review_at_;
+};
+
+}  // namespace tidemesh::mesh

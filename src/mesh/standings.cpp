@@ -1,0 +1,164 @@
+#include "mesh/standings.hpp"
+
+namespace tidemesh::mesh {
+namespace {
+
+// News outruns the route to its border. Past this, only a border in reach is spoken of, or routers that start
+// would keep a dead one's standing alive for ever.
+constexpr Duration kFresh = 5s;
+// After an absence this long, others may have forgotten what they were told.
+constexpr Duration kSurelyKept = Standings::kKeptOutOfReach / 2;
+// So that a border that keeps restarting pushes out no other.
+constexpr ptrdiff_t kMostRuns = 4;
+constexpr size_t kMostInMessage = 48;
+
+bool in_range(const Upstreams& upstream) { return upstream.best() <= Upstream::working; }
+
+}  // namespace
+
+void Standings::publish(Upstreams upstream, uint8_t preference) {
+  const auto own = known_.find(context_.id);
+  const Standing last = own == known_.end() ? Standing{} : own->second.standing;
+  if (last.upstream != upstream || last.preference != preference)
+    take({context_.id, last.serial + 1, upstream, preference}, std::nullopt);
+}
+
+bool Standings::reaches(RouterId id) const {
+  const std::optional<Anchor> anchor = mesh_.find(id);
+  return anchor && (*anchor == kSelf || mesh_.next_hop(*anchor));
+}
+
+bool Standings::make_room(RouterId id) {
+  auto first = known_.lower_bound(RouterId::first_of(id.hardware()));
+  auto end = known_.upper_bound({id.value | RouterId::kStartMask});
+  const auto longest_lost = [&] {
+    return std::ranges::min_element(first, end, {},
+                                    [](const auto& each) { return each.second.lost.value_or(kNever); });
+  };
+  if (end - first < kMostRuns || !longest_lost()->second.lost) {
+    if (known_.size() < kMost) return true;
+    first = known_.begin();
+    end = known_.end();
+  }
+  const auto [oldest, known] = *longest_lost();
+  if (known.lost) forget(oldest);
+  return known.lost.has_value();
+}
+
+void Standings::forget(RouterId id) {
+  known_.erase(id);
+  for (auto& [neighbour, peer] : peers_) peer.owed.erase(id);
+  changed_ = true;
+}
+
+void Standings::forget_the_long_lost() {
+  for (size_t i = known_.size(); i-- > 0;) {
+    const auto& [id, known] = *known_.nth(i);
+    if (known.lost && context_.now - *known.lost > kKeptOutOfReach) forget(id);
+  }
+}
+
+void Standings::take(const Standing& standing, std::optional<NeighbourId> from) {
+  const auto old = known_.find(standing.id);
+  if (old == known_.end()) {
+    if (!make_room(standing.id)) return context_.count("mesh.standings_full");
+    if (!reaches(standing.id)) known_[standing.id].lost = context_.now;
+  } else {
+    const uint32_t serial = old->second.standing.serial;
+    if (from && standing.serial >= serial) peers_.at(*from).owed.erase(standing.id);
+    if (standing.serial <= serial) return;
+  }
+  Known& known = known_[standing.id];
+  known.standing = standing;
+  known.heard = context_.now;
+  changed_ = true;
+  owe(standing.id, from);
+}
+
+void Standings::owe(RouterId id, std::optional<NeighbourId> except) {
+  for (auto& [neighbour, peer] : peers_) {
+    if (neighbour == except) continue;
+    peer.owed[id] = 0;
+    tell_soon(neighbour);
+  }
+}
+
+void Standings::on_neighbour_up(NeighbourId neighbour, RouterId id) {
+  Peer& peer = peers_[neighbour];
+  const bool remembers = peer.id == id && context_.now - peer.down_since.value_or(context_.now) < kSurelyKept;
+  peer.id = id;
+  peer.down_since.reset();
+  if (!remembers) {
+    for (const auto& [border, known] : known_) peer.owed[border] = 0;
+  }
+  tell_soon(neighbour);
+}
+
+void Standings::on_neighbour_down(NeighbourId neighbour) {
+  Peer& peer = peers_.at(neighbour);
+  peer.down_since = context_.now;
+  peer.timer.cancel();
+}
+
+void Standings::on_next_hop_changed(Anchor anchor) {
+  const RouterId id = mesh_.id_of(anchor);
+  const auto found = known_.find(id);
+  if (found == known_.end()) return;
+  changed_ = true;
+  const std::optional<Time> lost = std::exchange(found->second.lost, std::nullopt);
+  if (!reaches(id)) {
+    found->second.lost = lost.value_or(context_.now);
+  } else if (lost && context_.now - *lost >= kSurelyKept) {
+    owe(id);
+  } else if (lost) {
+    for (const auto& [neighbour, peer] : peers_) {
+      if (peer.owed.contains(id)) tell_soon(neighbour);
+    }
+  }
+}
+
+void Standings::tell_soon(NeighbourId neighbour) {
+  Peer& peer = peers_.at(neighbour);
+  peer.attempt = 0;
+  if (!peer.down_since) context_.after(peer.timer, 0s, [this, neighbour] { tell(neighbour); });
+}
+
+// A message repeats all that is under way, so news waits for no receipt, and any receipt is of use.
+void Standings::tell(NeighbourId neighbour) {
+  Peer& peer = peers_.at(neighbour);
+  Told told{.number = ++last_number_};
+  size_t under_way = std::ranges::count_if(peer.owed, [](const auto& each) { return each.second != 0; });
+  for (auto& [id, first_number] : peer.owed) {
+    const Known& known = known_.at(id);
+    const bool worth_telling = !known.lost || context_.now - known.heard < kFresh;
+    if (first_number == 0 && worth_telling && under_way < kMostInMessage) {
+      first_number = told.number;
+      ++under_way;
+    }
+    if (first_number != 0) told.standings.push_back(known.standing);
+  }
+  if (told.standings.empty()) return;
+  const Buffer message = encode(told);
+  mesh_.send_bulk(neighbour, message);
+  context_.count("mesh.standing_bytes", message.size());
+  context_.after(peer.timer, mesh_.direct_timeout(neighbour, peer.attempt++),
+                 [this, neighbour] { tell(neighbour); });
+}
+
+void Standings::on_message(NeighbourId from, const Told& told) {
+  mesh_.send_request(from, encode(Heard{told.number}));
+  for (const Standing& standing : told.standings) {
+    if (standing.id != context_.id && in_range(standing.upstream)) take(standing, from);
+  }
+}
+
+void Standings::on_message(NeighbourId from, const Heard& heard) {
+  auto& owed = peers_.at(from).owed;
+  const size_t before = owed.size();
+  for (auto each = owed.begin(); each != owed.end();)
+    each = each->second != 0 && each->second <= heard.number ? owed.erase(each) : std::next(each);
+  if (owed.empty()) owed.shrink_to_fit();
+  if (owed.size() != before) tell_soon(from);
+}
+
+}  // namespace tidemesh::mesh
