@@ -14,8 +14,8 @@ namespace tidemesh::lab::tcp {
 inline constexpr uint32_t kWindow = 512;
 inline constexpr size_t kMostBlocks = 3;
 
-// What fills an MTU of 1,500 bytes, with timestamps.
-constexpr size_t segment_bytes(bool v6) { return v6 ? 1428 : 1448; }
+// What fills phones' MTU of 1,468 bytes, with timestamps.
+constexpr size_t segment_bytes(bool v6) { return v6 ? 1396 : 1416; }
 
 // From `first`, up to but without `end`.
 struct Block {

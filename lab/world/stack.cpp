@@ -16,8 +16,6 @@ constexpr Mac kAllRoutersMac{{0x33, 0x33, 0, 0, 0, 2}};
 constexpr Ipv6 kAllRouters{{0xff, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2}};
 
 enum Icmp : uint8_t {
-  kEchoReply = 0,
-  kEchoRequest = 8,
   kRouterSolicitation = 133,
   kRouterAdvertisement = 134,
   kNeighbourSolicitation = 135,
@@ -190,7 +188,7 @@ void Stack::receive(Bytes frame) {
   if (!dhcp_.configured()) return;
   if (packet->protocol == Protocol::icmp6) return on_icmp6(*packet);
   const bool ours = packet->v6 ? has(packet->destination6) : packet->destination == address();
-  if (!ours) return;
+  if (!ours || !packet->wrapping.empty()) return;
   if (packet->protocol == Protocol::icmp) return on_ping(*packet);
   if (packet->protocol == Protocol::tcp) return listener_.on_tcp(*packet);
   if (const auto datagram = parse_datagram(*packet)) listener_.on_datagram(*datagram);
@@ -217,10 +215,7 @@ void Stack::on_arp(const Arp& arp) {
 }
 
 void Stack::on_ping(const Packet& packet) {
-  if (packet.payload.size() < 8 || packet.payload[0] != kEchoRequest) return;
-  Buffer reply(packet.payload.begin(), packet.payload.end());
-  reply[0] = kEchoReply;
-  route(packet.source, icmp_frame({.source = address(), .destination = packet.source}, reply));
+  if (auto reply = echo_reply(packet)) route(packet.source, std::move(*reply));
 }
 
 void Stack::on_icmp6(const Packet& packet) {

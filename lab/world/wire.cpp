@@ -17,6 +17,10 @@ constexpr uint64_t kArpForIpv4 = 0x000108000604;  // hardware and protocol types
 constexpr size_t kIpv4Header = 20;
 constexpr size_t kIpv6Header = 40;
 constexpr size_t kUdpHeader = 8;
+constexpr uint8_t kDestinationOptions = 60;
+constexpr uint8_t kWrappingOption4 = 158;
+constexpr uint8_t kWrappingOption6 = 0x1e;
+constexpr size_t kFraming = 4;
 
 template <class Address>
 Address load(const uint8_t* at) {
@@ -99,10 +103,41 @@ std::optional<Packet> parse_packet(Bytes frame) {
     packet.traffic_class = load_big_u16(ip.data()) >> 4;
     packet.source6 = load<Ipv6>(&ip[8]);
     packet.destination6 = load<Ipv6>(&ip[24]);
+    if (ip[6] == kDestinationOptions && ip.size() >= header + kFraming &&
+        ip[header + 2] == kWrappingOption6) {
+      packet.protocol = Protocol{ip[header]};
+      header += size_t{8} * (ip[header + 1] + 1);
+    }
   }
   if (total < header || total > ip.size()) return std::nullopt;
   packet.payload = ip.subspan(header, total - header);
+  const size_t plain = packet.v6 ? kIpv6Header : kIpv4Header;
+  if (header > plain && (packet.v6 || ip[plain] == kWrappingOption4))
+    packet.wrapping = ip.first(header).subspan(plain + kFraming);
   return packet;
+}
+
+Buffer with_wrapping(Bytes frame, Bytes wrapping) {
+  const Packet packet = parse_packet(frame).value();
+  const size_t plain = packet.v6 ? kIpv6Header : kIpv4Header;
+  const size_t added = wrapping.empty() ? 0 : kFraming + wrapping.size();
+  const auto protocol = static_cast<uint8_t>(packet.protocol);
+  Writer out;
+  out.put(frame.first(kEthernetHeader + plain));
+  if (added > 0 && packet.v6) out.u8(protocol).u8(added / 8 - 1).u8(kWrappingOption6).u8(wrapping.size());
+  if (added > 0 && !packet.v6) out.u8(kWrappingOption4).u8(added).zeros(2);
+  Buffer result = out.put(wrapping).put(packet.payload).take();
+  uint8_t* ip = &result[kEthernetHeader];
+  if (packet.v6) {
+    store_big_u16(ip + 4, added + packet.payload.size());
+    ip[6] = added > 0 ? kDestinationOptions : protocol;
+  } else {
+    ip[0] = 0x40 | (plain + added) / 4;
+    store_big_u16(ip + 2, plain + added + packet.payload.size());
+    store_big_u16(ip + 10, 0);
+    store_big_u16(ip + 10, checksum({ip, plain + added}));
+  }
+  return result;
 }
 
 std::optional<Udp> parse_udp(const Packet& packet) {
@@ -152,6 +187,18 @@ Buffer tcp_frame(const Packet& header, Bytes segment) {
   store_big_u16(out + 16, 0);
   store_big_u16(out + 16, transport_checksum(frame, header.v6, Protocol::tcp, segment.size()));
   return frame;
+}
+
+std::optional<Buffer> echo_reply(const Packet& packet) {
+  const auto [request, reply] = packet.v6 ? std::pair(128, 129) : std::pair(8, 0);
+  if (packet.protocol != (packet.v6 ? Protocol::icmp6 : Protocol::icmp) || packet.payload.size() < 8 ||
+      packet.payload[0] != request)
+    return std::nullopt;
+  Buffer message(packet.payload.begin(), packet.payload.end());
+  message[0] = reply;
+  return icmp_frame({packet.from, packet.to, packet.v6, packet.destination, packet.source,
+                     packet.destination6, packet.source6},
+                    message);
 }
 
 Buffer arp_frame(Mac to, const Arp& arp) {

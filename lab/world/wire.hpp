@@ -31,6 +31,7 @@ struct Packet {
   uint8_t ttl = 64;
   uint8_t traffic_class = 0;
   Bytes payload;
+  Bytes wrapping;  // what follows the framing of the routers' own option, if it has one
 
   // IPv6 that never leaves its link, as all routing traffic is.
   bool link_scoped() const { return v6 && (destination6.bytes[0] == 0xfe || destination6.bytes[0] == 0xff); }
@@ -58,6 +59,9 @@ void readdress(Buffer& frame, Mac to, Mac from);
 void set_ttl(Buffer& frame, bool v6, uint8_t ttl);
 void mark_congestion(Buffer& frame, bool v6);
 
+// The same packet with that in place of Packet::wrapping. It is empty, or 4 bytes short of a multiple of 8.
+Buffer with_wrapping(Bytes frame, Bytes wrapping);
+
 std::optional<Packet> parse_packet(Bytes frame);
 std::optional<Udp> parse_udp(const Packet& packet);
 std::optional<Arp> parse_arp(Bytes frame);
@@ -67,5 +71,7 @@ Buffer udp_frame(const Packet& header, const Udp& udp, bool with_checksum = true
 Buffer icmp_frame(const Packet& header, Bytes message);  // fills in the message's checksum
 Buffer tcp_frame(const Packet& header, Bytes segment);   // fills in the segment's checksum
 Buffer arp_frame(Mac to, const Arp& arp);
+// Nothing unless the packet is a ping.
+std::optional<Buffer> echo_reply(const Packet& packet);
 
 }  // namespace tidemesh::lab
