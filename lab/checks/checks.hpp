@@ -94,7 +94,9 @@ struct Service {
   std::optional<AirtimeShare> airtime_share;
   std::vector<double> download_kbps;  // of each
   Samples download_stall, call_delay, call_hop, restart;
+  Samples call_gap_up, call_gap_down;
   std::optional<Spread> call_loss;
+  std::optional<Spread> call_hops, call_extra_hops;  // to the internet, and beyond the nearest uplink's
   std::optional<Spread> instructions_per_s, busy_share;
   uint64_t fades = 0;
   uint64_t fade_alarms = 0;  // neighbours given up for nothing worse than a fade

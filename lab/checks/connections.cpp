@@ -1,50 +1,139 @@
-#include "checks/inquiry.hpp"
+#include <map>
+
+#include "checks/obligation.hpp"
 
 namespace tidemesh::lab {
 namespace {
 
+using Kind = ConnectionEvent::Kind;
+
 constexpr Duration kLook = 100ms;
+// Links lose a few by themselves.
+constexpr uint32_t kMostSyns = 5;
 
-bool lost_power(const Inquiry& inquiry, RouterIndex router, Duration from, Duration to) {
-  return std::ranges::any_of(inquiry.scenario.steps, [&](const Step& step) {
-    return step.verb == Verb::kill && step.power && from <= step.t && step.t <= to &&
-           std::ranges::count(step.routers, router) > 0;
-  });
-}
+// Judges one connection, from its events in order.
+class Life {
+ public:
+  explicit Life(Inquiry& inquiry) : inquiry_(inquiry), timeline_(inquiry.timeline) {}
 
-// A phone that is off the air is still where it last stood.
-bool long_out_of_reach(const Inquiry& inquiry, PhoneIndex phone, RouterIndex router, Duration from,
-                       Duration to) {
-  const std::span<const Stay> stays = inquiry.ledger.stays(phone);
-  Duration reached = from;
-  for (Duration t = from; t <= to; t += kLook) {
-    const auto next = std::ranges::upper_bound(stays, t, {}, &Stay::begin);
-    if (next == stays.begin() || inquiry.timeline.together(router, std::prev(next)->router, t, t))
-      reached = t;
-    if (t - reached >= kExitPatience) return true;
+  void take(const ConnectionEvent& event) {
+    if (event.kind == Kind::tried) return on_try(event);
+    if (event.kind == Kind::opened) {
+      inquiry_.checked(Check::connection_kept);
+      opening_ = &event;
+      return;
+    }
+    if (opening_ != nullptr) event.kind == Kind::waited ? on_wait(event) : on_reset(event);
   }
-  return false;
-}
+
+ private:
+  RouterIndex exit() const { return opening_->router; }
+
+  std::string name() const {
+    return fmt::format("a connection of {} that began by {} at t={:.3f}", inquiry_.phone(opening_->phone),
+                       inquiry_.router(exit()), to_seconds(opening_->t));
+  }
+
+  // A phone that is off the air is still where it last stood.
+  RouterIndex place(Duration t) const {
+    const std::span<const Stay> stays = inquiry_.ledger.stays(opening_->phone);
+    const auto next = std::ranges::upper_bound(stays, t, {}, &Stay::begin);
+    return next == stays.begin() ? exit() : std::prev(next)->router;
+  }
+  bool in_reach(Duration t) const { return timeline_.together(exit(), place(t), t, t); }
+  bool works(Duration t) const { return in_reach(t) && timeline_.has_provider(exit(), t, t); }
+
+  // At some moment from `from` to `to`.
+  bool long_out_of_reach(Duration from, Duration to) const {
+    Duration reached = std::max(opening_->t, from - kExitPatience) - kLook;
+    for (Duration t = reached; t <= to; t += kLook) {
+      if (in_reach(t)) reached = t;
+      if (t - reached >= kExitPatience) return true;
+    }
+    return false;
+  }
+
+  // A fault excuses nothing once the connection has worked again.
+  void on_reset(const ConnectionEvent& event) {
+    const Duration since = event.t - event.silence - timeline_.reach_limit();
+    // The border's NAT has forgotten it, which may show at any later packet.
+    if (timeline_.lost_power(exit(), opening_->t - kLook, event.t) ||
+        !timeline_.has_provider(exit(), since, event.t) || long_out_of_reach(since, event.t)) {
+      inquiry_.saw("resets_excused");
+      inquiry_.saw("connections_ended", event.kind == Kind::ended);
+    } else if (event.kind == Kind::ended) {
+      inquiry_.violate(Check::connection_kept, event.t, "{} was ended at {}", name(),
+                       inquiry_.router(event.router));
+    } else {
+      inquiry_.violate(Check::connection_kept, event.t, "{} was reset, since a packet left by {}", name(),
+                       event.router == exit() ? "another of its ports" : inquiry_.router(event.router));
+    }
+    opening_ = nullptr;
+  }
+
+  // Nothing has happened since the last wait that lets a router begin to count again.
+  bool same_wait(const ConnectionEvent& event) const {
+    if (wait_ == nullptr || wait_->t - wait_->silence != event.t - event.silence) return false;
+    for (Duration t = wait_->t; t <= event.t; t += kLook) {
+      if (works(t) != works(event.t) || !timeline_.settled(place(t), t, t)) return false;
+    }
+    return !address_doubted(event);
+  }
+
+  bool address_doubted(const ConnectionEvent& event) const {
+    const Stay* stay = inquiry_.ledger.stay_at(event.phone, event.t);
+    const Hold* hold = inquiry_.ledger.hold_at(event.phone, event.t);
+    return hold == nullptr || (stay != nullptr && address_in_doubt(inquiry_, *hold, *stay, event.t));
+  }
+
+  // Routers must outwait a border whose return they may hear of a merge's time late.
+  void on_wait(const ConnectionEvent& event) {
+    if (!same_wait(event)) waiting_since_ = event.t;
+    const Duration due = waiting_since_ + kExitPatience + timeline_.merge_limit();
+    // Only this wait shows that the last one was not answered.
+    const ConnectionEvent* last = std::exchange(wait_, &event);
+    if (last == nullptr || last->t < due || !owed(inquiry_, last->phone, last->t, last->t)) return;
+    inquiry_.miss(Check::connection_kept, last->t, "{} has had no answer since t={:.3f}, and was not ended{}",
+                  name(), to_seconds(event.t - event.silence),
+                  works(event.t) ? ", though its border works" : "");
+    opening_ = nullptr;
+  }
+
+  bool has_way_out(const ConnectionEvent& event) const {
+    const Duration lately = event.t - timeline_.reach_limit();
+    return owed(inquiry_, event.phone, event.t, event.t) &&
+           std::ranges::any_of(all_routers(inquiry_.scenario), [&](RouterIndex border) {
+             return timeline_.has_provider(border, lately, event.t) &&
+                    timeline_.bound(border, event.router, event.t) &&
+                    !timeline_.path_hit(std::array{border, event.router}, lately, event.t);
+           });
+  }
+
+  // Probes time new connections closely. This finds those that fail by TCP alone.
+  void on_try(const ConnectionEvent& event) {
+    if (!has_way_out(event)) {
+      tries_ = 0;
+    } else if (event.silence >= timeline_.slack() && tries_++ == kMostSyns) {
+      inquiry_.miss(Check::connection_kept, event.t,
+                    "{} at {} could not connect: {} SYNs in a row had no answer", inquiry_.phone(event.phone),
+                    inquiry_.router(event.router), kMostSyns);
+    }
+  }
+
+  Inquiry& inquiry_;
+  const Timeline& timeline_;
+  const ConnectionEvent* opening_ = nullptr;  // null unless it is open
+  const ConnectionEvent* wait_ = nullptr;     // the latest
+  Duration waiting_since_{};
+  uint32_t tries_ = 0;  // in a row, each with a way out
+};
 
 }  // namespace
 
 void check_connections(Inquiry& inquiry) {
-  for (const Exit& exit : inquiry.record.exits) {
-    if (exit.former == kNone) {
-      inquiry.checked(Check::connection_kept);
-      continue;
-    }
-    const Duration began = exit.t - exit.lasted;
-    if (lost_power(inquiry, exit.former, began, exit.t) ||
-        long_out_of_reach(inquiry, exit.phone, exit.former, began, exit.t)) {
-      inquiry.saw("resets_excused");
-      continue;
-    }
-    inquiry.violate(Check::connection_kept, exit.t,
-                    "a connection of {} that began by {} at t={:.3f} was reset, since a packet left by {}",
-                    inquiry.phone(exit.phone), inquiry.router(exit.former), to_seconds(began),
-                    inquiry.router(exit.router));
-  }
+  std::map<std::tuple<PhoneIndex, uint16_t, uint16_t>, Life> lives;
+  for (const ConnectionEvent& event : inquiry.record.connections)
+    lives.try_emplace({event.phone, event.port, event.host_port}, inquiry).first->second.take(event);
 }
 
 }  // namespace tidemesh::lab

@@ -79,13 +79,17 @@ class FlowWatch {
     if (probe != probes.end()) inquiry_.verdict.reroute.add(longest);
   }
 
-  // A flow to the internet may go on through another uplink.
+  // A flow to the internet may go on through another uplink, unless NAT ties it to one.
   bool still_joined(const Path& path, Duration from, Duration to) const {
     if (series_.end != Series::End::internet)
       return timeline_.together(path.routers.front(), path.routers.back(), from, to);
     const RouterIndex own = series_.upstream ? path.routers.front() : path.routers.back();
+    const auto leads_out = [&](RouterIndex uplink) {
+      return timeline_.has_provider(uplink, from, to) && timeline_.together(own, uplink, from, to);
+    };
+    if (const RouterIndex exit = series_.probes[path.probe].exit; exit != kNone) return leads_out(exit);
     for (RouterIndex router = 0; router < inquiry_.scenario.routers.size(); ++router) {
-      if (inquiry_.scenario.routers[router].uplink && timeline_.together(own, router, from, to)) return true;
+      if (leads_out(router)) return true;
     }
     return false;
   }

@@ -60,7 +60,7 @@ class Stretch {
     worst = std::max(worst, first != probes_.end() ? waited : kLost);
   }
 
-  // The routers at the other end. The mesh may choose any uplink that is nearly the nearest.
+  // The routers at the other end. A connection through NAT has only its own uplink.
   std::vector<RouterIndex> far_ends(const Probe& probe, Duration t) const {
     if (!series_.upstream) return {probe.from};
     if (series_.end == Series::End::phone) {
@@ -69,19 +69,26 @@ class Stretch {
       return steady ? std::vector{inquiry_.ledger.stay_at(series_.peer, t)->router}
                     : std::vector<RouterIndex>();
     }
+    return probe.exit != kNone ? std::vector{probe.exit} : near_uplinks(t);
+  }
+
+  // The mesh may choose any that is nearly as near as the nearest that works.
+  std::vector<RouterIndex> near_uplinks(Duration t) const {
     const std::vector<uint32_t> now = inquiry_.timeline.hops_from(stay_.router, t, t);
     const std::vector<uint32_t> lately = inquiry_.timeline.hops_from(stay_.router, t - limit_, t);
     uint32_t nearest = kNone;
     for (RouterIndex router = 0; router < now.size(); ++router) {
-      if (inquiry_.scenario.routers[router].uplink) nearest = std::min(nearest, now[router]);
+      if (inquiry_.timeline.has_provider(router, t - limit_, t)) nearest = std::min(nearest, now[router]);
     }
     std::vector<RouterIndex> uplinks;
     for (RouterIndex router = 0; router < now.size() && nearest != kNone; ++router) {
-      if (inquiry_.scenario.routers[router].uplink && lately[router] <= nearest + 2)
+      if (inquiry_.timeline.has_provider(router, t - limit_, t - limit_) && lately[router] <= nearest + 2)
         uplinks.push_back(router);
     }
     return uplinks;
   }
+
+  bool to_internet() const { return series_.upstream && series_.end == Series::End::internet; }
 
   bool broken_at(const Probe& first, const Probe& probe, Duration t) const {
     const Timeline& timeline = inquiry_.timeline;
@@ -89,6 +96,8 @@ class Stretch {
     std::vector<RouterIndex> routers = far_ends(probe, t);
     const auto bound = [&](RouterIndex far) { return far != kNone && timeline.bound(far, stay_.router, t); };
     if (std::ranges::none_of(routers, bound)) return false;
+    const auto lost_provider = [&](RouterIndex far) { return !timeline.has_provider(far, t - limit_, t); };
+    if (to_internet() && std::ranges::any_of(routers, lost_provider)) return false;
     if (first.from != kNone && first.from != probe.from) routers.push_back(first.from);
     return std::ranges::none_of(timeline.faults(t - limit_, t), [&](const Fault& fault) {
       const auto lengthened = [&](RouterIndex far) {
@@ -156,6 +165,11 @@ class Stretch {
         series_.ipv6 ? "IPv6" : "IPv4", far, to_seconds(lost.front().sent),
         &lost.back() == &probes_.back() ? "to the last probe at" : "until", to_seconds(over),
         probe.stranger == kNone ? "" : "; " + inquiry_.phone(probe.stranger) + " got them");
+    if (to_internet() && inquiry_.scenario.nat && !series_.ipv6 && probe.exit == kNone) {
+      inquiry_.miss(Check::connection_kept, t, "{} at {} could not connect from t={:.3f} until t={:.3f}",
+                    inquiry_.phone(series_.phone), inquiry_.router(stay_.router),
+                    to_seconds(lost.front().sent), to_seconds(over));
+    }
   }
 
   Inquiry& inquiry_;
@@ -185,6 +199,12 @@ void check_series(Inquiry& inquiry, Waits& waits, const std::vector<bool>& crowd
       return !inquiry.ledger.slept(series.phone, first->sent + 1us, probe.sent);
     };
     if (series.upstream) last = std::partition_point(first + 1, last, awake);
+    // Nor are those of a connection that was ended and of the next.
+    const auto reconnects = [](const Probe& one, const Probe& next) {
+      return one.exit != kNone && next.exit == kNone;
+    };
+    if (const auto ended = std::adjacent_find(first, last, reconnects); series.upstream && ended != last)
+      last = ended + 1;
     // A sampled roam's first probes belong to the stay before it.
     const bool lead_in = series.kind == Series::Kind::handover && stay != stay_of_roam(inquiry, series);
     if (!lead_in) Stretch(inquiry, waits, crowded, series, *hold, *stay, {first, last}).check();

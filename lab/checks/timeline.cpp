@@ -21,6 +21,12 @@ auto between(const Items& items, Duration after, Duration until, Key key) {
                    std::ranges::upper_bound(items, std::max(after, until), {}, key));
 }
 
+// Something is turned on at the even ones of `toggles`, and off at the odd ones.
+bool on_throughout(const std::vector<Duration>& toggles, Duration from, Duration to) {
+  const auto next = std::ranges::upper_bound(toggles, from);
+  return (next - toggles.begin()) % 2 == 1 && (next == toggles.end() || *next > to);
+}
+
 // Time for three round trips over the slow links that a path can hold, and for the table to cross the
 // slowest.
 Duration slack_of(const Scenario& scenario, const Truth& graph, size_t leases) {
@@ -87,6 +93,7 @@ Timeline::Timeline(const Scenario& scenario, const std::function<size_t(Duration
 void Timeline::follow_routers(const std::function<size_t(Duration)>& leases_at) {
   for (RouterIndex index = 0; index < routers_.size(); ++index) {
     if (scenario_.routers[index].up) routers_[index].spells.emplace_back();
+    if (scenario_.routers[index].uplink) routers_[index].provider_toggles.push_back(kLongAgo);
   }
   for (const Step& step : scenario_.steps) {
     const bool begins = step.verb == Verb::start || step.verb == Verb::resume;
@@ -94,9 +101,12 @@ void Timeline::follow_routers(const std::function<size_t(Duration)>& leases_at) 
     if (step.verb == Verb::kill && step.clean) clean_stops_.push_back(step.t);
     if (step.verb == Verb::start) starts_.push_back(&step);
     for (const RouterIndex index : step.routers) {
-      auto& [spells, kills, disks] = routers_[index];
+      auto& [spells, kills, power_cuts, provider_toggles, disks] = routers_[index];
       if (step.verb == Verb::start || step.verb == Verb::disk) disks.emplace_back(step.t, step.disk);
       if (step.verb == Verb::kill) kills.push_back(step.t);
+      if (step.verb == Verb::kill && step.power) power_cuts.push_back(step.t);
+      if (step.verb == Verb::provider && step.up == (provider_toggles.size() % 2 == 0))
+        provider_toggles.push_back(step.t);
       if (begins) {
         Spell spell{step.t, kForever, step.t + allowance, step.t, step.t, step.t, step.t + allowance};
         if (step.clean)
@@ -240,6 +250,14 @@ bool Timeline::disk_works(RouterIndex router, Duration from, Duration to) const 
   return works;
 }
 
+bool Timeline::lost_power(RouterIndex router, Duration from, Duration to) const {
+  return !between(routers_[router].power_cuts, from, to, std::identity()).empty();
+}
+
+bool Timeline::has_provider(RouterIndex router, Duration from, Duration to) const {
+  return on_throughout(routers_[router].provider_toggles, from, to);
+}
+
 size_t Timeline::largest_size(RouterIndex router, Duration from, Duration to) const {
   // A daemon that is told to stop goes on working for a while, so the fragment counts as it was before
   // the restart, and as it is after.
@@ -305,9 +323,7 @@ std::span<const Duration> Timeline::checkpoints(Duration after, Duration until) 
 }
 
 bool Timeline::usable_throughout(LinkIndex link, Duration from, Duration to) const {
-  const auto& toggles = toggles_[link];
-  const auto next = std::ranges::upper_bound(toggles, from);
-  return (next - toggles.begin()) % 2 == 1 && (next == toggles.end() || *next > to);
+  return on_throughout(toggles_[link], from, to);
 }
 
 bool Timeline::usable_sometime(LinkIndex link, Duration from, Duration to) const {

@@ -74,6 +74,9 @@ class Timeline {
   // What it had synced at `from` was still there at `to`.
   bool disk_kept(RouterIndex router, Duration from, Duration to) const;
   bool disk_works(RouterIndex router, Duration from, Duration to) const;
+  bool lost_power(RouterIndex router, Duration from, Duration to) const;
+  // It is an uplink, and its provider worked for all of that time.
+  bool has_provider(RouterIndex router, Duration from, Duration to) const;
 
   RouterIndex fragment(RouterIndex router, Duration t) const { return era_at(running_, t)->fragment[router]; }
   size_t largest_size(RouterIndex router, Duration from, Duration to) const;
@@ -121,6 +124,8 @@ class Timeline {
   struct Router {
     std::vector<Spell> spells;
     std::vector<Duration> kills;
+    std::vector<Duration> power_cuts;
+    std::vector<Duration> provider_toggles;  // it begins to work at the even ones
     std::vector<std::pair<Duration, Disk>> disks;
   };
 

@@ -94,6 +94,55 @@ void measure_calls(Inquiry& inquiry) {
   service.call_loss = Spread::of(losses);
 }
 
+// The longest silence that the listener hears, from the phone's leaving until a second after it associates. A
+// call that was silent already, or whose phone crosses a split, is left out.
+void measure_call_gaps(Inquiry& inquiry, const Series& series) {
+  std::vector<Delivery> heard;
+  for (const Probe& probe : series.probes) {
+    if (probe.arrived != kLost) heard.push_back({probe.arrived});
+  }
+  std::ranges::sort(heard, {}, &Delivery::t);
+  Service& service = inquiry.verdict.service;
+  const Duration end = series.probes.back().sent;
+  const std::span<const Stay> stays = inquiry.ledger.stays(series.phone);
+  for (size_t i = 1; i < stays.size(); ++i) {
+    const Stay& before = stays[i - 1];
+    const Stay& stay = stays[i];
+    const auto next = std::ranges::upper_bound(heard, before.end, {}, &Delivery::t);
+    if (!stay.roamed || next == heard.begin() || std::prev(next)->t + kWatched < before.end ||
+        stay.begin + kWatched > end ||
+        !inquiry.timeline.together(before.router, stay.router, before.end, stay.begin))
+      continue;
+    (series.upstream ? service.call_gap_up : service.call_gap_down)
+        .add(stall({std::prev(next)->t, stay.begin}, {}, heard, end));
+  }
+}
+
+void measure_internet_calls(Inquiry& inquiry) {
+  std::multimap<Duration, const Path*> journeys;
+  for (const Series& series : inquiry.record.series) {
+    if (series.kind != Series::Kind::flow || series.end != Series::End::internet || series.probes.empty())
+      continue;
+    measure_call_gaps(inquiry, series);
+    for (const Path& path : inquiry.paths(series)) {
+      const Probe& probe = series.probes[path.probe];
+      if (series.upstream && probe.arrived != kLost && probe.again == kLost)
+        journeys.emplace(probe.sent, &path);
+    }
+  }
+  Truth truth(inquiry.scenario);
+  std::vector<double> hops;
+  std::vector<double> extra;
+  for (const auto& [sent, path] : journeys) {
+    truth.advance(sent);
+    const RouterIndex nearest = truth.nearest_uplink(path->routers.front());
+    hops.push_back(path->routers.size() - 1);
+    if (nearest != kNone) extra.push_back(hops.back() - truth.hops(path->routers.front(), nearest));
+  }
+  inquiry.verdict.service.call_hops = Spread::of(hops);
+  inquiry.verdict.service.call_extra_hops = Spread::of(extra);
+}
+
 // From the first probe that was lost, and not by chance, until the next that arrived was sent.
 Duration longest_outage(std::span<const Probe> probes) {
   Duration longest{};
@@ -111,11 +160,13 @@ Duration longest_outage(std::span<const Probe> probes) {
 void measure_traffic(Inquiry& inquiry) {
   measure_downloads(inquiry);
   measure_calls(inquiry);
+  measure_internet_calls(inquiry);
   Service& service = inquiry.verdict.service;
   for (const Series& series : inquiry.record.series) {
     if (series.kind == Series::Kind::restart) service.restart.add(longest_outage(series.probes));
   }
-  for (Samples* samples : {&service.restart, &service.download_stall, &service.call_delay, &service.call_hop})
+  for (Samples* samples : {&service.restart, &service.download_stall, &service.call_delay, &service.call_hop,
+                           &service.call_gap_up, &service.call_gap_down})
     std::ranges::sort(samples->values);
 }
 

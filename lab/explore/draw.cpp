@@ -5,6 +5,7 @@
 #include <set>
 
 #include "core/settings.hpp"
+#include "explore/exits.hpp"
 #include "scenario/district.hpp"
 #include "scenario/tidy.hpp"
 
@@ -82,6 +83,10 @@ Scenario draw_scenario(uint64_t seed, uint32_t most_routers, Mix mix) {
   draw_links(scenario, random);
   draw_residents(scenario, random);
   tell_stories(scenario, mix, random);
+  if (mix == Mix::exits) {
+    scenario.nat = true;
+    tell_exits(scenario, random);
+  }
   return tidy(std::move(scenario));
 }
 

@@ -186,6 +186,11 @@ void add_explore_options(CLI::App& command, ExploreOptions& options) {
   command.add_flag_callback(
       "--delays", [&options] { options.mix = Mix::delays; },
       "Draw late endings, stuck saves, old confirmations and stopped clocks, in wider pools too");
+  // Every seed then has the stories that one in four has. Off because they are slower; turn it on after a
+  // change to exits or borders (journal/nat-in-the-lab.md).
+  command.add_flag_callback(
+      "--exits", [&options] { options.mix = Mix::exits; },
+      "Give every district NAT, calls, downloads, and faults of borders and providers");
   add_routes_option(
       command, [&options](RouteMode mode) { options.routes = mode; }, "plain for every fourth seed");
   command.add_option("--out", options.out, "The folder for shrunk failures");

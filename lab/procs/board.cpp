@@ -5,15 +5,18 @@
 namespace tidemesh::lab::procs {
 namespace {
 
-// The wire's subnet holds the internet host, which is the default gateway, and this router just after it.
+// The wire's subnet is the one after the internet host's. It holds the provider's gateway, and then this
+// router.
 void join_internet(Network& network, int wire, const Prefix& host, uint8_t subnet_length) {
   const size_t size = host.length / 8;
-  Prefix own = host;
+  Prefix gateway = host;
+  gateway.bytes[(subnet_length - 1) / 8] += 0x80 >> (subnet_length - 1) % 8;
+  Prefix own = gateway;
   ++own.bytes[size - 1];
   own.length = subnet_length;
   network.add_address(wire, own);
-  network.add_neighbour(wire, host, kInternetMac);
-  network.add_route({.v4 = host.v4}, wire, Bytes(host.bytes).first(size));
+  network.add_neighbour(wire, gateway, kInternetMac);
+  network.add_route({.v4 = host.v4}, wire, Bytes(gateway.bytes).first(size));
 }
 
 }  // namespace
@@ -26,7 +29,7 @@ Board::Board(const Site& site) {
           site.uplink ? network.add_tap(kWireName, wire_mac(site.router)) : Tap{}};
   hostapd = bind_unix(site.hostapd(), SOCK_DGRAM);
   if (!site.uplink) return;
-  join_internet(network, tap(Port::wire).index, Prefix::of(kInternetIpv4, 32), 24);
+  join_internet(network, tap(Port::wire).index, Prefix::of(kInternetIpv4, 32), 25);
   if (site.settings.pool.ipv6)
     join_internet(network, tap(Port::wire).index, Prefix::of(kInternetIpv6, 128), 64);
 }

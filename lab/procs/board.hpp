@@ -16,6 +16,7 @@ inline constexpr const char* kWireName = "wan0";
 struct Site {
   RouterIndex router = 0;
   bool uplink = false;
+  bool nat = false;
   bool odd_clocks = false;  // wrong or slow, at some time
   std::optional<int> cpu;
   Settings settings;

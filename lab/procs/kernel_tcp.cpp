@@ -27,25 +27,36 @@ sockaddr_in socket_address(Ipv4 address, uint16_t port) {
 }  // namespace
 
 KernelTcp::KernelTcp(End end, uint32_t download, bool v6, bool ecn)
-    : end_(end), port_(kFirstDownloadPort + download), tap_(network_.add_tap("tap0", kInsideMac)) {
+    : end_(end), port_(kFirstDownloadPort + download), v6_(v6), tap_(network_.add_tap("tap0", kInsideMac)) {
   Prefix own = Prefix::of(own_address(end), 32);
   own.length = 24;
   network_.add_address(tap_.index, own);
   network_.add_neighbour(tap_.index, Prefix::of(other_address(end), 32), kInternetMac);
   if (ecn) network_.set_sysctl("ipv4/tcp_ecn", "1");
+  network_.set_sysctl("ipv4/tcp_keepalive_probes", "100");
+  for (const std::string timer : {"time", "intvl"})
+    network_.set_sysctl("ipv4/tcp_keepalive_" + timer, std::to_string(kKeepalive.count()));
+  if (end == End::phone) return;
+  listener_ = open_socket(port_);
+  must(listen(listener_.get(), 1), "listen on a TCP socket");
+}
+
+Fd KernelTcp::open_socket(uint16_t port) const {
+  Fd opened;
   in_new_thread([&] {
     network_.enter();
-    socket_ = Fd(must(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open a TCP socket"));
+    opened = Fd(must(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open a TCP socket"));
   });
-  const int most = static_cast<int>(tcp::segment_bytes(v6)) + kTimestampBytes;
-  must(setsockopt(socket_.get(), IPPROTO_TCP, TCP_MAXSEG, &most, sizeof most), "set TCP's segment size");
-  must(setsockopt(socket_.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
+  const int most = static_cast<int>(tcp::segment_bytes(v6_)) + kTimestampBytes;
+  must(setsockopt(opened.get(), IPPROTO_TCP, TCP_MAXSEG, &most, sizeof most), "set TCP's segment size");
+  must(setsockopt(opened.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
                   kCongestionControl.size()),
        "choose CUBIC");
-  if (end == End::phone) return;
-  const sockaddr_in address = socket_address(kInternetIpv4, port_);
-  must(bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), "bind a TCP socket");
-  must(listen(socket_.get(), 1), "listen on a TCP socket");
+  const int keepalive = end_ == End::phone ? 1 : 0;
+  must(setsockopt(opened.get(), SOL_SOCKET, SO_KEEPALIVE, &keepalive, sizeof keepalive), "set keepalives");
+  const sockaddr_in address = socket_address(own_address(end_), port);
+  must(bind(opened.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), "bind a TCP socket");
+  return opened;
 }
 
 void KernelTcp::give(const Packet& packet) {
@@ -58,25 +69,22 @@ void KernelTcp::give(const Packet& packet) {
   std::ignore = write(tap_.fd.get(), frame.data(), frame.size());
 }
 
-// The phone connects when it is first asked for segments, and the host then keeps its socket full.
+void KernelTcp::connect_from(uint16_t port) {
+  socket_ = open_socket(port);
+  const sockaddr_in host = socket_address(kInternetIpv4, port_);
+  std::ignore = connect(socket_.get(), reinterpret_cast<const sockaddr*>(&host), sizeof host);
+}
+
+// The host keeps the socket of its newest connection full.
 void KernelTcp::feed() {
-  if (end_ == End::phone) {
-    const sockaddr_in host = socket_address(kInternetIpv4, port_);
-    if (!std::exchange(connected_, true))
-      std::ignore = connect(socket_.get(), reinterpret_cast<const sockaddr*>(&host), sizeof host);
-    return;
-  }
-  if (Fd accepted(connected_ ? -1 : accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-      accepted) {
+  if (Fd accepted(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)); accepted)
     socket_ = std::move(accepted);
-    connected_ = true;
-  }
   static constexpr std::array<char, kChunk> kZeros{};
-  while (connected_ && send(socket_.get(), kZeros.data(), kZeros.size(), MSG_NOSIGNAL) > 0) continue;
+  while (socket_ && send(socket_.get(), kZeros.data(), kZeros.size(), MSG_NOSIGNAL) > 0) continue;
 }
 
 std::vector<Buffer> KernelTcp::take() {
-  feed();
+  if (end_ == End::host) feed();
   std::vector<Buffer> segments;
   std::array<uint8_t, 2048> frame;
   for (ssize_t size = 0; (size = ::read(tap_.fd.get(), frame.data(), frame.size())) > 0;) {
@@ -87,10 +95,11 @@ std::vector<Buffer> KernelTcp::take() {
   return segments;
 }
 
-uint32_t KernelTcp::read() {
+std::optional<uint32_t> KernelTcp::read() {
   uint32_t bytes = 0;
-  for (ssize_t size = 0; (size = recv(socket_.get(), nullptr, kChunk, MSG_TRUNC)) > 0;) bytes += size;
-  return bytes;
+  ssize_t size = 0;
+  while ((size = recv(socket_.get(), nullptr, kChunk, MSG_TRUNC)) > 0) bytes += size;
+  return size < 0 && errno == EAGAIN ? std::optional(bytes) : std::nullopt;
 }
 
 }  // namespace tidemesh::lab::procs

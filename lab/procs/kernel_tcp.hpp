@@ -14,17 +14,20 @@ class KernelTcp : public Socket {
 
   void give(const Packet& packet) override;
   std::vector<Buffer> take() override;
-  uint32_t read() override;
+  void connect_from(uint16_t port) override;
+  std::optional<uint32_t> read() override;
 
  private:
+  Fd open_socket(uint16_t port) const;
   void feed();
 
   End end_;
   uint16_t port_;  // the host's
+  bool v6_;
   Network network_;
   Tap tap_;
   Fd socket_;
-  bool connected_ = false;
+  Fd listener_;  // the host's
 };
 
 }  // namespace tidemesh::lab::procs

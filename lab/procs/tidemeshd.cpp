@@ -107,15 +107,10 @@ class Tidemeshd : public Daemon {
               {"state_dir", site_.state},
               {"control_socket", control()}};
     if (settings.pool.ipv6) keys["ipv6"] = *settings.pool.ipv6;
-    // The lab's internet host never fails, and answers no pings. It is on each uplink's subnet, has a route
-    // to the pool, and probes phones unasked.
-    if (site_.uplink) {
-      keys.update({{"uplink", kWireName},
-                   {"uplink_check", "route"},
-                   {"nat", false},
-                   {"inbound_from", Json::array({kWireName})},
-                   {"open_prefixes", Json::array({kInternetIpv4, to_string(kInternetIpv6)})}});
-    }
+    if (site_.uplink) keys["uplink"] = kWireName;
+    if (site_.uplink && !site_.nat) keys["nat"] = false;
+    // Wherever there is no NAT, the internet host probes phones unasked.
+    if (site_.uplink && (!site_.nat || settings.pool.ipv6)) keys["inbound_from"] = Json::array({kWireName});
     // These values are written alike in JSON and TOML.
     std::string text;
     for (const auto& [key, value] : keys.items()) text += fmt::format("{} = {}\n", key, value.dump());

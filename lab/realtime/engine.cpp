@@ -53,6 +53,7 @@ class ProcsEngine : public Engine {
       Post& post = posts_[router];
       post.site = {.router = router,
                    .uplink = scenario.routers[router].uplink,
+                   .nat = scenario.nat,
                    .odd_clocks = odd_clocks.contains(router),
                    .cpu = sizing_.cpu_of(world_.shard_of(router)),
                    .settings = settings_of(scenario, options, router),

@@ -72,6 +72,10 @@ void add_service(Json& report, const Service& service) {
   report["call_loss"] = json_of(service.call_loss);
   report["call_delay_ms"] = json_of(service.call_delay);
   report["call_hop_ms"] = json_of(service.call_hop);
+  report["call_gap_up_ms"] = json_of(service.call_gap_up);
+  report["call_gap_down_ms"] = json_of(service.call_gap_down);
+  report["call_hops"] = json_of(service.call_hops);
+  report["call_extra_hops"] = json_of(service.call_extra_hops);
   report["restart_ms"] = json_of(service.restart);
   const auto& air = service.airtime_share;
   report["airtime_share"] = air ? Json{{"p50", air->p50}, {"max", air->max}} : Json();

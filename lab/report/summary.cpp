@@ -45,7 +45,7 @@ std::string evidence(Check check, const Record& record, const Verdict& verdict) 
       return fmt::format("{} ACKs in small fragments, {} tentative in all, {} promoted",
                          seen.at("small_fragment_acks"), seen.at("tentative_acks"), seen.at("promotions"));
     case Check::connection_kept:
-      if (record.exits.empty()) return "";
+      if (record.connections.empty()) return "";
       return fmt::format("connections through NAT; {} resets excused", seen.at("resets_excused"));
     default:
       return "";
@@ -124,6 +124,12 @@ void print_service(std::ostream& out, const Service& service) {
                  fmt::format("{} downloads, the slowest {:.0f} kb/s", service.download_kbps.size(),
                              std::ranges::min(service.download_kbps)));
     if (service.call_loss) print_share(out, "calls' loss, mean", service.call_loss->mean, 0.01);
+  }
+  for (const auto& [figure, gaps] : {std::pair("call's gap up, p99", &service.call_gap_up),
+                                     std::pair("call's gap down, p99", &service.call_gap_down)}) {
+    if (gaps->values.empty()) continue;
+    print_figure(out, figure, text_of(gaps->percentile(0.99)),
+                 fmt::format("{} roams, median {}", gaps->values.size(), text_of(gaps->percentile(0.5))));
   }
   if (service.airtime_share) {
     print_share(out, "control's air, median", service.airtime_share->p50, 0.08);

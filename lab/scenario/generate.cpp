@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <utility>
 
 #include "core/settings.hpp"
 #include "scenario/crowd.hpp"
@@ -71,6 +72,21 @@ void slow_down(Scenario& scenario, double factor) {
                         {.verb = Verb::slow, .factor = factor, .routers = all_routers(scenario)});
 }
 
+// The uplinks become ordinary routers, each with a wire to a new one that no phone visits. Returns the wires.
+std::vector<LinkIndex> wire_to_one_border(Scenario& scenario) {
+  const RouterIndex border = scenario.routers.size();
+  std::vector<LinkIndex> wires;
+  for (RouterIndex router = 0; router < border; ++router) {
+    if (!std::exchange(scenario.routers[router].uplink, false)) continue;
+    wires.push_back(scenario.links.size());
+    scenario.links.push_back({.ends = {router, border}, .kbps = 100'000, .jitter = 0ms});
+  }
+  const auto [west, east] = std::ranges::minmax(scenario.routers, {}, &RouterSpec::x);
+  const double inland = std::ranges::max(scenario.routers, {}, &RouterSpec::y).y + 100;
+  scenario.routers.push_back({.id = border, .x = (west.x + east.x) / 2, .y = inland, .uplink = true});
+  return wires;
+}
+
 class Workloads {
  public:
   Workloads(Scenario& scenario, const GenerateOptions& options, uint32_t phones, Random& random)
@@ -89,6 +105,7 @@ class Workloads {
     for (uint32_t i = 0; i < options_.departed; ++i) crowd_.add_resident(random_.below(routers_), true);
     crowd_.play();
     add_fades(scenario_, fades_);
+    if (options_.wired) cut_some(wire_to_one_border(scenario_));
     add_restarts(scenario_, options_.restarts);
     if (options_.slow) slow_down(scenario_, *options_.slow);
     std::ranges::stable_sort(scenario_.steps, {}, &Step::t);
@@ -165,6 +182,7 @@ class Workloads {
       lost.push_back(router);
     }
     long_flows(5s, scenario_.length);
+    storm_ = true;
   }
 
   void demo() {
@@ -178,6 +196,16 @@ class Workloads {
   }
 
  private:
+  // A storm takes a quarter of the wires, and never the last.
+  void cut_some(std::vector<LinkIndex> wires) {
+    for (size_t left = storm_ ? (wires.size() + 2) / 4 : 0; left > 0; --left) {
+      const LinkIndex wire = pick(wires, random_);
+      const Duration t = 24s + Duration(1ms) * random_.below(2000);
+      if (t < scenario_.length) scenario_.steps.push_back({.t = t, .verb = Verb::cut, .links = {{wire}}});
+      std::erase(wires, wire);
+    }
+  }
+
   // A new phone comes to one side of the split, and then a phone that still remembers its address to the
   // other.
   void clash(Duration t) {
@@ -326,6 +354,7 @@ class Workloads {
   uint32_t phones_;
   std::vector<RouterIndex> terminal_;
   size_t fades_ = 0;
+  bool storm_ = false;
 };
 
 struct Workload {

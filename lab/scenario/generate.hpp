@@ -26,6 +26,7 @@ struct GenerateOptions {
   bool ipv6 = false;
   std::optional<uint32_t> channel_kbps;
   bool nat = false;
+  bool wired = false;          // the uplinks lead to one border
   std::optional<double> slow;  // the factor, for every router from time 0
   uint32_t restarts = 0;
   double split_share = 0.5;  // of the routers, on the first side

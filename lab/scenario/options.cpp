@@ -28,11 +28,15 @@ void add_generate_options(CLI::App& command, GenerateOptions& options) {
   // Checks prefixes too. Off because a router has no `ipv6` by default; turn it on for a district that has.
   // No gain was measured (journal/ipv6-leases.md).
   command.add_flag("--ipv6", options.ipv6, "Make the district dual-stack");
-  command.add_option("--channel-kbps", options.channel_kbps, "Put all links on one channel of this rate")
-      ->check(CLI::Range(1, 100'000'000));
+  auto* channel =
+      command.add_option("--channel-kbps", options.channel_kbps, "Put all links on one channel of this rate")
+          ->check(CLI::Range(1, 100'000'000));
   // Checks `connection_kept`. Off because routers do not yet keep a connection's exit, so every large run
   // would fail; turn it on to count the resets (journal/nat-in-the-lab.md).
   command.add_flag("--nat", options.nat, "Give each uplink a provider of its own, with NAT");
+  // Shortens far roams, and no connection can change its exit. Off because the district then hangs on one
+  // router; turn it on to judge a district that is built so (journal/nat-in-the-lab.md).
+  command.add_flag("--wired", options.wired, "Wire the uplinks to one border")->excludes(channel);
   command.add_option("--slow", options.slow, "Make every router's processor this many times slower")
       ->check(CLI::Range(1.0, 1e5));
   command

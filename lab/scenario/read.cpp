@@ -347,6 +347,10 @@ class Reader {
       step.disk = static_cast<Disk>(fields.word("disk", at_start));
     if (step.verb == Verb::disk)
       step.disk = static_cast<Disk>(at_start.size() + fields.word("state", at_any_time));
+    if (step.verb == Verb::provider) {
+      fields.need("up");
+      step.up = fields.flag("up", true);
+    }
     if (step.verb == Verb::slow) step.factor = as_number(fields.need("factor"), "factor", 1, 1e5);
     if (step.verb == Verb::clock) {
       step.offset = from_seconds(as_number(fields.need("offset_s"), "offset_s", -1e10, 1e10));
@@ -354,6 +358,8 @@ class Reader {
     for (const json& name : fields.list("routers")) {
       const RouterIndex index = router(name, "routers");
       const RouterState before = std::exchange(states_[index], state_after(step, states_[index]));
+      if (step.verb == Verb::provider && !scenario_.routers[index].uplink)
+        refuse("router {} is no uplink, so it has no provider", name.dump());
       if (interrupts_restart(step, index) || states_[index] != before || step.verb >= Verb::clock)
         step.routers.push_back(index);
     }

@@ -74,7 +74,7 @@ enum class Verb : uint8_t {
   // clang-format off
   join, roam, leave, flow, download, sleep, decline, stray,  // phones
   cut, mend, degrade,                               // links
-  kill, start, pause, resume, clock, disk, bounce, slow, restart,  // routers
+  kill, start, pause, resume, clock, disk, bounce, slow, provider, restart,  // routers
   // clang-format on
 };
 
@@ -121,6 +121,7 @@ struct Step {
   bool clean = false;
   bool power = true;         // kill
   bool phones_last = false;  // pause: a simulated daemon then reads the mesh before its phones' frames
+  bool up = true;            // provider
   Disk disk = Disk::kept;    // start, disk
   PhoneIndex phone = kNone;  // the phones' verbs
   RouterIndex to = kNone;    // join, roam

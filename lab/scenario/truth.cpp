@@ -25,12 +25,14 @@ RouterState state_after(const Step& step, RouterState before) {
 Truth::Truth(const Scenario& scenario)
     : scenario_(&scenario),
       bounces_(scenario.routers.size()),
+      power_lost_at_(scenario.routers.size(), Duration::min()),
       links_(scenario.links),
       usable_(scenario.links.size()),
       edges_(scenario.routers.size()),
       distance_(scenario.routers.size(), kNone) {
   for (const RouterSpec& spec : scenario.routers) {
     states_.push_back(spec.up ? RouterState::running : RouterState::off);
+    providers_.push_back(spec.uplink);
   }
   for (LinkIndex index = 0; index < links_.size(); ++index) {
     const auto [a, b] = links_[index].ends;
@@ -64,6 +66,8 @@ void Truth::apply(const Change& change) {
   }
   for (const RouterIndex router : step.routers) {
     if (step.verb == Verb::bounce) bounces_[router] += change.ending ? -1 : 1;
+    if (step.verb == Verb::provider) providers_[router] = step.up;
+    if (step.verb == Verb::kill && step.power) power_lost_at_[router] = step.t;
     states_[router] = state_after(step, states_[router]);
     ++epoch_;
     for (const Edge& edge : edges_[router]) refresh(edge.link);
@@ -147,7 +151,7 @@ RouterIndex Truth::nearest_uplink(RouterIndex router) const {
   if (std::exchange(uplinks_epoch_, epoch_) == epoch_) return uplink_[router];
   uplink_.assign(states_.size(), kNone);
   for (RouterIndex index = 0; index < states_.size(); ++index) {
-    if (scenario_->routers[index].uplink && running(index)) queue_.push_back(uplink_[index] = index);
+    if (providers_[index] && running(index)) queue_.push_back(uplink_[index] = index);
   }
   spread(kNone, kNone);
   for (const RouterIndex here : queue_) {

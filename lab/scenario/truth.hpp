@@ -38,6 +38,10 @@ class Truth {
   RouterState state(RouterIndex router) const { return states_[router]; }
   bool running(RouterIndex router) const { return states_[router] == RouterState::running; }
   bool radio_up(RouterIndex router) const { return bounces_[router] == 0; }
+  // It is an uplink, and its wire leads to the internet.
+  bool has_provider(RouterIndex router) const { return providers_[router]; }
+  // When it last lost power, or Duration::min().
+  Duration power_lost_at(RouterIndex router) const { return power_lost_at_[router]; }
   const LinkSpec& link(LinkIndex index) const { return links_[index]; }
   // The link works both ways, between two running routers that have the same pool and key.
   bool usable(LinkIndex index) const { return usable_[index]; }
@@ -48,11 +52,14 @@ class Truth {
   RouterIndex fragment(RouterIndex router) const;
   std::span<const RouterIndex> members(RouterIndex router) const;
   bool together(RouterIndex a, RouterIndex b) const { return running(a) && fragment(a) == fragment(b); }
+  bool leads_out(RouterIndex uplink, RouterIndex from) const {
+    return has_provider(uplink) && together(uplink, from);
+  }
 
   // Over usable links, or kNone if there is no path of at most `limit` hops. The cost grows with the answer.
   uint32_t hops(RouterIndex from, RouterIndex to, uint32_t limit = kNone) const;
   std::vector<uint32_t> hops_from(RouterIndex from) const;
-  // In the router's fragment, or kNone.
+  // Of those in the router's fragment that have a provider, or kNone.
   RouterIndex nearest_uplink(RouterIndex router) const;
   // The least sum of link delays, or nothing if the two are apart.
   std::optional<Duration> least_delay(RouterIndex from, RouterIndex to) const;
@@ -78,6 +85,8 @@ class Truth {
   uint32_t epoch_ = 0;
   std::vector<RouterState> states_;
   std::vector<uint32_t> bounces_;
+  std::vector<bool> providers_;
+  std::vector<Duration> power_lost_at_;
   std::vector<LinkSpec> links_;
   std::vector<bool> usable_;
   std::vector<std::vector<Edge>> edges_;

@@ -71,6 +71,7 @@ void add_router_keys(Line& line, const Scenario& scenario, const Step& step) {
   Line& routers = line["routers"] = Line::array();
   for (const RouterIndex router : step.routers) routers.push_back(scenario.routers[router].id);
   const std::string_view disk = kDiskWords[static_cast<size_t>(step.disk)];
+  if (step.verb == Verb::provider) line["up"] = step.up;
   if (step.verb == Verb::slow) line["factor"] = step.factor;
   if (step.verb == Verb::kill && !step.clean) put_unless(line, "power", step.power, true);
   if (step.verb == Verb::pause) put_unless(line, "phones_last", step.phones_last, false);

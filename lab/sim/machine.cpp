@@ -16,6 +16,9 @@ constexpr size_t kSnapLength = 64;
 constexpr uint8_t kLeastRaisedTtl = 32;
 // No daemon is woken more finely than this.
 constexpr Duration kLeastSleep = 100us;
+// The longest that os::UplinkVerdict takes to give up a silent provider, and to trust it again.
+constexpr Duration kProviderMissed = 750ms;
+constexpr Duration kProviderProven = 1200ms;
 
 bool for_daemon(const Packet& packet) {
   const auto udp = parse_udp(packet);
@@ -73,6 +76,10 @@ void Machine::wake(Time now) {
   }
   for (; !outbox_.empty() && std::get<Time>(outbox_.front()) <= now; outbox_.pop_front())
     world_.transmit(now, index_, std::get<Port>(outbox_.front()), std::get<Buffer>(outbox_.front()));
+  if (upstream_known_at_ <= now) {
+    upstream_known_at_ = kNever;
+    tell([this] { daemon_->on_uplink(daemon_clock(), upstream_); });
+  }
   if (exit_at_ <= now && !paused_) {
     stop();
     world_.wake_at(start_at_ = now + kRestartGap, index_, 0);
@@ -126,6 +133,11 @@ void Machine::apply(Time now, const Step& step) {
       if (daemon_ && !held()) catch_up();
       armed_ = now;
       return wake(now);
+    case Verb::provider:
+      if (step.up == (upstream_ == Upstream::working)) return;
+      upstream_ = step.up ? Upstream::working : Upstream::doubtful;
+      upstream_known_at_ = now + (step.up ? kProviderProven : kProviderMissed);
+      return world_.wake_at(upstream_known_at_, index_, 0);
     case Verb::slow:
       return processor_.set_factor(step.factor);
     case Verb::disk:
@@ -147,7 +159,7 @@ void Machine::start(Disk disk) {
     processor_.spend(now_, cost::kByteRead * std::ssize(boot.disk));
     daemon_ = std::make_unique<Router>(settings_, static_cast<Host&>(*this), boot, daemon_clock());
     if (radio_up_) daemon_->on_interface(daemon_clock(), kRadio, link_local(radio_mac(index_)));
-    if (kernel_.uplink()) daemon_->on_uplink(daemon_clock(), Upstream::working);
+    if (kernel_.uplink()) daemon_->on_uplink(daemon_clock(), upstream_);
     for (const Mac phone : world_.stations(index_)) {
       // hostapd gives whole seconds, and the daemon passes on the earliest time that they allow.
       const Seconds ago = std::chrono::floor<Seconds>(now_ - world_.listed_since(index_, phone)) + 1s;

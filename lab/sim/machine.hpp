@@ -88,6 +88,8 @@ class Machine : Host {
   Duration clock_offset_{};
   bool powered_ = false;
   bool radio_up_ = true;
+  Upstream upstream_ = Upstream::working;
+  Time upstream_known_at_ = kNever;  // when the daemon's checks will have found it out
   bool paused_ = false;
   bool phones_last_ = false;                           // in this pause
   std::vector<Input> backlog_;                         // of a daemon that is paused or busy

@@ -77,10 +77,10 @@ struct Luggage {
             "a phone that is beyond its script");
     bounds.step_or_none(phone.arriving_by_);
     bounds.step_or_none(prober.step_);
-    bounds.routers_or_none(prober.previous_, prober.uplink_, prober.newest_.exit);
+    bounds.routers_or_none(prober.previous_, prober.uplink_, prober.newest_.outside.uplink);
     for (const Prober::Task& task : prober.tasks_) {
       bounds.series(task.series);
-      bounds.routers_or_none(task.place, task.connection.exit);
+      bounds.routers_or_none(task.place, task.connection.outside.uplink);
     }
     for (const Downloads::Task& task : phone.downloads_.tasks_)
       require(task.download < phone.plan_.downloads.size(), "an unknown download");
@@ -112,7 +112,9 @@ void check(const Bounds& bounds, const letters::Frame& frame) {
   if (const auto datagram = packet ? parse_datagram(*packet) : std::nullopt) bounds.probe(datagram->id);
 }
 
-void check(const Bounds& bounds, const letters::Receipt& receipt) { bounds.routers_or_none(receipt.uplink); }
+void check(const Bounds& bounds, const letters::Receipt& receipt) {
+  bounds.routers_or_none(receipt.from.uplink);
+}
 void check(const Bounds& bounds, const letters::ToServer& letter) { bounds.router(letter.uplink); }
 void check(const Bounds& bounds, const letters::Address& address) { bounds.phone(address.phone); }
 void check(const Bounds& /*bounds*/, const letters::Begin& begin) {
@@ -159,6 +161,7 @@ void check_probes(const Bounds& bounds, const Log& log) {
   for (const Log::Sent& sent : log.sent) {
     bounds.probe(sent.id);
     bounds.router(sent.from);
+    bounds.routers_or_none(sent.exit);
   }
   for (const ProbeId id : log.faded) bounds.probe(id);
   for (const auto* list : {&log.arrived, &log.passed}) {
@@ -206,10 +209,9 @@ void check_log(const Log& log, const Plan& plan) {
     bounds.phones_or_none(event.phone, event.other);
   }
   for (const Notice& notice : log.notices) bounds.router(notice.router);
-  for (const Exit& exit : log.exits) {
-    bounds.router(exit.router);
-    bounds.phone(exit.phone);
-    bounds.routers_or_none(exit.former);
+  for (const ConnectionEvent& event : log.connections) {
+    bounds.router(event.router);
+    bounds.phone(event.phone);
   }
   for (const Loop& loop : log.loops) bounds.router(loop.router);
   for (const TableDump& table : log.tables) check_table(bounds, table);

@@ -4,6 +4,7 @@ namespace tidemesh::lab::tcp {
 namespace {
 
 constexpr size_t kHeader = 32;  // with the timestamps
+constexpr uint8_t kFin = 0x01;
 constexpr uint8_t kSyn = 0x02;
 constexpr uint8_t kRst = 0x04;
 constexpr uint8_t kAck = 0x10;
@@ -21,7 +22,8 @@ Buffer encode(const Segment& segment, size_t payload) {
   Writer out;
   out.u16(segment.source_port).u16(segment.destination_port).u32(segment.seq).u32(segment.ack);
   const uint8_t ecn = (segment.congestion_echo ? kEce : 0) | (segment.window_reduced ? kCwr : 0);
-  out.u8(header / 4 << 4).u8(segment.syn ? kSyn : segment.reset ? kRst : kAck | ecn).u16(UINT16_MAX).zeros(4);
+  const uint8_t kind = (segment.syn ? kSyn : 0) | (segment.reset ? kRst : 0) | (segment.fin ? kFin : 0);
+  out.u8(header / 4 << 4).u8(kind | ecn | (segment.acknowledges ? kAck : 0)).u16(UINT16_MAX).zeros(4);
   out.number(kTimestamps, 3).u8(10).u32(segment.stamp).u32(segment.echo);
   if (blocks > 0) out.number(kSack, 3).u8(2 + 8 * blocks);
   for (const Block& block : segment.sack) out.u32(block.first).u32(block.end);
@@ -34,12 +36,16 @@ std::optional<Segment> decode(Bytes bytes) {
   Segment segment{in.u16(), in.u16(), in.u32(), in.u32()};
   const size_t header = size_t{4} * (in.u8() >> 4);
   const uint8_t flags = in.u8();
-  segment.syn = flags == kSyn;
-  segment.reset = flags == kRst;
+  segment.acknowledges = (flags & kAck) != 0;
+  segment.syn = (flags & kSyn) != 0;
+  segment.reset = (flags & kRst) != 0;
+  segment.fin = (flags & kFin) != 0;
+  segment.has_data = bytes.size() > header;
   segment.congestion_echo = (flags & kEce) != 0;
   segment.window_reduced = (flags & kCwr) != 0;
   in.take(6);
-  if (in.number(3) != kTimestamps) return std::nullopt;
+  if (!in.ok()) return std::nullopt;
+  if (header < kHeader || in.number(3) != kTimestamps) return segment;
   in.u8();
   segment.stamp = in.u32();
   segment.echo = in.u32();

@@ -7,7 +7,7 @@
 #include "base/time.hpp"
 
 // The TCP of a modelled download. Every data segment is full, so sequence numbers count segments. Frames have
-// their true sizes, and nothing between the two ends reads the numbers.
+// their true sizes, and a border's connection tracking takes the numbers for those of overlapping repeats.
 namespace tidemesh::lab::tcp {
 
 // The phone's receive window. With a round trip of 30 ms it allows 200 Mbit/s.
@@ -16,6 +16,9 @@ inline constexpr size_t kMostBlocks = 3;
 
 // What fills phones' MTU of 1,468 bytes, with timestamps.
 constexpr size_t segment_bytes(bool v6) { return v6 ? 1396 : 1416; }
+
+// The number of a SYN or a keepalive, so that data counts from 0.
+inline constexpr uint32_t kBeforeFirst = UINT32_MAX;
 
 // From `first`, up to but without `end`.
 struct Block {
@@ -30,8 +33,11 @@ struct Segment {
   uint16_t destination_port = 0;
   uint32_t seq = 0;
   uint32_t ack = 0;
+  bool acknowledges = true;
   bool syn = false;
   bool reset = false;
+  bool fin = false;
+  bool has_data = false;  // only decode() sets it
   // RFC 3168's ECE and CWR.
   bool congestion_echo = false;
   bool window_reduced = false;
@@ -45,6 +51,7 @@ inline uint32_t stamp_of(Time now) { return (now - Time{}) / 1ms; }
 
 // The header and `payload` zeros, with no checksum yet.
 Buffer encode(const Segment& segment, size_t payload);
+// It reads the options only if they are laid out as encode() does.
 std::optional<Segment> decode(Bytes bytes);
 
 }  // namespace tidemesh::lab::tcp

@@ -4,7 +4,6 @@ namespace tidemesh::lab {
 namespace {
 
 constexpr uint16_t kProbePort = 7357;
-constexpr uint16_t kConnectionPort = 7358;
 constexpr size_t kReplaysAt = 16;
 
 }  // namespace
@@ -13,10 +12,11 @@ Buffer datagram_frame(const Packet& header, const Datagram& datagram, size_t byt
   Writer out;
   out.u32(datagram.id.phone).u32(datagram.id.series).u32(datagram.id.number).u32(datagram.receiver);
   out.u8(datagram.replays).u8(datagram.upstream << 1 | datagram.traced);
+  if (datagram.port != 0) out.u16(datagram.port);
   if (bytes > out.size()) out.zeros(bytes - out.size());
   if (datagram.port != 0) {
     return udp_frame(header, datagram.upstream ? Udp{datagram.port, kConnectionPort, out.bytes()}
-                                               : Udp{kConnectionPort, datagram.port, out.bytes()});
+                                               : Udp{kConnectionPort, datagram.outside_port, out.bytes()});
   }
   // Each series has a socket of its own, as separate programs would.
   return udp_frame(header, {ephemeral_port(datagram.id.series), kProbePort, out.bytes()});
@@ -36,12 +36,13 @@ std::optional<Datagram> parse_datagram(const Packet& packet) {
                                                                  : 0;
   if (port == 0 && udp->destination_port != kProbePort) return std::nullopt;
   Reader in(udp->payload);
-  Datagram datagram{.id = {in.u32(), in.u32(), in.u32()}, .port = port};
+  Datagram datagram{.id = {in.u32(), in.u32(), in.u32()}, .outside_port = port};
   datagram.receiver = in.u32();
   datagram.replays = in.u8();
   const uint8_t flags = in.u8();
   datagram.upstream = (flags & 2) != 0;
   datagram.traced = (flags & 1) != 0;
+  if (port != 0) datagram.port = in.u16();
   return in.ok() ? std::optional(datagram) : std::nullopt;
 }
 

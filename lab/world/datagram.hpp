@@ -12,6 +12,18 @@ struct ProbeId {
   uint32_t number = 0;
 };
 
+// Where the internet host sees a packet come from. On real daemons the border has translated it.
+struct Outside {
+  RouterIndex uplink = kNone;
+  Ipv4 address;
+  uint16_t port = 0;
+
+  bool operator==(const Outside&) const = default;
+};
+
+// The internet host's, for probes that are on a Connection.
+inline constexpr uint16_t kConnectionPort = 7358;
+
 // What every probe carries.
 struct Datagram {
   ProbeId id;
@@ -19,7 +31,8 @@ struct Datagram {
   bool traced = false;          // the routers that it passes are recorded
   PhoneIndex receiver = kNone;  // kNone is the internet host
   uint8_t replays = 0;
-  uint16_t port = 0;  // the phone's, if it is on a Connection
+  uint16_t port = 0;          // the phone's, if it is on a Connection
+  uint16_t outside_port = 0;  // what stands for that in its header
 };
 
 inline uint16_t ephemeral_port(uint32_t count) { return 49152 + count % 16384; }

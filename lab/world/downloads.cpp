@@ -6,7 +6,11 @@ namespace tidemesh::lab {
 namespace {
 
 constexpr uint16_t kFirstEphemeral = 32768;
-constexpr uint32_t kMostDoublings = 6;
+// Linux repeats a SYN each second at first. After that a program would soon give up and try again.
+constexpr uint32_t kQuickTries = 5;
+constexpr Duration kQuickRetry = 1s;
+constexpr Duration kSlowRetry = 2s;
+constexpr Duration kLongestClose = 3s;
 
 }  // namespace
 
@@ -26,7 +30,7 @@ void Downloads::start(uint32_t step) {
   tasks_.push_back({.download = static_cast<uint32_t>(std::ranges::lower_bound(plan_.downloads, step) -
                                                       plan_.downloads.begin()),
                     .until = phone_.site().shard().when(download.t + download.length),
-                    .port = kFirstEphemeral});
+                    .connection = {kFirstEphemeral}});
 }
 
 Socket* Downloads::socket(const Task& task) const {
@@ -34,68 +38,115 @@ Socket* Downloads::socket(const Task& task) const {
 }
 
 bool Downloads::on_packet(const Packet& packet) {
-  const auto task =
-      std::ranges::find(tasks_, download_at(plan_, Reader(packet.payload).u16()), &Task::download);
-  if (task == tasks_.end() || now() >= task->until) return false;
-  if (const uint32_t bytes = receive(*task, packet); bytes > 0) {
+  const auto segment = tcp::decode(packet.payload);
+  if (!segment) return false;
+  const auto task = std::ranges::find(tasks_, download_at(plan_, segment->source_port), &Task::download);
+  if (task == tasks_.end() || segment->destination_port != task->connection.port) return false;
+  if (now() >= task->until) {
+    if (segment->fin) send(*task, {.seq = 1, .ack = segment->seq + 1});
+    if (segment->fin || segment->reset) tasks_.erase(task);
+    return false;
+  }
+  const std::optional<uint32_t> bytes = receive(*task, packet, *segment);
+  if (!bytes) {
+    if (task->state == State::open) note(*task, ConnectionEvent::Kind::ended);
+    connect_again(*task, task->state == State::open ? now() : task->remind_at);
+  } else if (!segment->reset) {
+    task->state = State::open;
+    task->connection.heard = now();
+    task->remind_at = now() + (segment->syn ? kQuickRetry : Socket::kKeepalive);
+  }
+  if (bytes && *bytes > 0) {
     phone_.site().shard().log().deliveries.push_back(
-        {now() - Time{}, phone_.site().index(), plan_.downloads[task->download], bytes});
+        {now() - Time{}, phone_.site().index(), plan_.downloads[task->download], *bytes});
   }
   run();
-  return true;
+  return !segment->reset;
 }
 
-// Returns how many bytes it lets through in order.
-uint32_t Downloads::receive(Task& task, const Packet& packet) {
+// Returns how many bytes it lets through in order, or nothing if it resets the connection.
+std::optional<uint32_t> Downloads::receive(Task& task, const Packet& packet, const tcp::Segment& segment) {
   if (Socket* real = socket(task)) {
     real->give(packet);
     return real->read();
   }
-  const auto segment = tcp::decode(packet.payload);
-  if (!segment || segment->destination_port != task.port) return 0;
-  if (segment->reset) {
-    connect_again(task);
-    return 0;
-  }
-  task.connect_at = kNever;
-  return task.receiver.on_data(now(), *segment, packet.ecn() == kCongestionMark) *
+  // RFC 5961: only the very next number will do.
+  if (segment.reset && segment.seq == task.receiver.next) return std::nullopt;
+  if (segment.syn) task.receiver.ack_due = now();
+  if (!segment.has_data) return 0;
+  return task.receiver.on_data(now(), segment, packet.ecn() == kCongestionMark) *
          tcp::segment_bytes(packet.v6);
 }
 
-void Downloads::connect_again(Task& task) const {
-  task = {task.download, task.until, phone_.stack().address(), static_cast<uint16_t>(task.port + 1)};
+void Downloads::connect_again(Task& task, Time when) const {
+  const Connection next{static_cast<uint16_t>(task.connection.port + 1),
+                        static_cast<uint16_t>(kFirstDownloadPort + task.download),
+                        {},
+                        when};
+  task = {task.download, task.until, phone_.stack().address(), next, State::closed, when};
 }
 
 void Downloads::run() {
-  std::erase_if(tasks_, [this](const Task& task) { return task.until <= now(); });
+  std::erase_if(tasks_, [this](const Task& task) {
+    const bool closes =
+        task.state >= State::open && socket(task) == nullptr && task.address == phone_.stack().address();
+    return task.until + (closes ? kLongestClose : 0s) <= now();
+  });
   if (tasks_.empty() || !can_send()) return;
   for (Task& task : tasks_) {
-    if (phone_.stack().address() != task.address) connect_again(task);
+    if (phone_.stack().address() != task.address) connect_again(task, now());
+    if (task.until <= now() && std::exchange(task.state, State::closing) == State::open)
+      task.remind_at = now();
+    if (task.remind_at <= now()) remind(task);
     if (Socket* real = socket(task)) {
       for (const Buffer& segment : real->take())
         phone_.stack().send_tcp(plan_.over_ipv6(task.download), segment);
-      task.connect_at = now() + Socket::kLook;
-    } else if (task.connect_at <= now()) {
-      task.connect_at = now() + Seconds(1 << std::min(task.tries++, kMostDoublings));
-      send(task, {.syn = true});
+      task.look_at = now() + Socket::kLook;
     }
     if (task.receiver.ack_due <= now()) send(task, task.receiver.acknowledge(now()));
   }
+}
+
+// A real socket sends these by itself.
+void Downloads::remind(Task& task) {
+  Socket* real = socket(task);
+  if (task.state == State::closing) {
+    task.remind_at = now() + kQuickRetry;
+    return send(task, {.ack = task.receiver.next, .fin = true});
+  }
+  if (task.state == State::open) {
+    task.remind_at = now() + Socket::kKeepalive;
+    note(task, ConnectionEvent::Kind::waited);
+    if (real == nullptr) send(task, {.seq = tcp::kBeforeFirst, .ack = task.receiver.next});
+    return;
+  }
+  if (std::exchange(task.state, State::connecting) == State::closed && real != nullptr)
+    real->connect_from(task.connection.port);
+  task.remind_at = now() + (task.tries++ < kQuickTries ? kQuickRetry : kSlowRetry);
+  if (real != nullptr) return;
+  note(task, ConnectionEvent::Kind::tried);
+  send(task, {.seq = tcp::kBeforeFirst, .acknowledges = false, .syn = true});
+}
+
+void Downloads::note(const Task& task, ConnectionEvent::Kind kind) const {
+  if (plan_.scenario.nat && !plan_.over_ipv6(task.download))
+    task.connection.note(phone_.site().shard().log(), now(), phone_.index(), phone_.site().index(), kind);
 }
 
 Time Downloads::next_due() const {
   Time due = kNever;
   if (tasks_.empty() || !can_send()) return due;
   for (const Task& task : tasks_) {
-    due = std::min({due, task.connect_at, task.receiver.ack_due});
+    due = std::min({due, task.remind_at, task.look_at, task.receiver.ack_due});
+    if (task.state == State::open) due = std::min(due, task.until);
     if (task.address != phone_.stack().address()) due = now();
   }
   return due;
 }
 
 void Downloads::send(const Task& task, tcp::Segment segment) {
-  segment.source_port = task.port;
-  segment.destination_port = kFirstDownloadPort + task.download;
+  segment.source_port = task.connection.port;
+  segment.destination_port = task.connection.host_port;
   phone_.stack().send_tcp(plan_.over_ipv6(task.download), tcp::encode(segment, 0));
 }
 

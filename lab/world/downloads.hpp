@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tcp/receiver.hpp"
+#include "world/connection.hpp"
 #include "world/engine.hpp"
 #include "world/wire.hpp"
 
@@ -16,7 +17,7 @@ inline constexpr uint16_t kFirstDownloadPort = 1024;
 uint32_t download_at(const Plan& plan, uint16_t port);
 
 // A phone's end of its downloads. It connects when it has an address, and again if that changes or it is
-// reset.
+// reset. It closes when its time is up.
 class Downloads {
  public:
   Downloads(const Plan& plan, Phone& phone) : plan_(plan), phone_(phone) {}
@@ -30,12 +31,16 @@ class Downloads {
  private:
   friend struct Luggage;
 
+  enum class State : uint8_t { closed, connecting, open, closing };
+
   struct Task {
     uint32_t download = 0;  // in Plan::downloads
     Time until;
     Ipv4 address;  // with which it connected
-    uint16_t port = 0;
-    Time connect_at;  // kNever once data has come; for a real socket, when to look at it
+    Connection connection;
+    State state = State::closed;
+    Time remind_at;         // the next SYN, keepalive or FIN
+    Time look_at = kNever;  // at a real socket
     uint32_t tries = 0;
     tcp::Receiver receiver;
   };
@@ -43,8 +48,10 @@ class Downloads {
   Time now() const;
   bool can_send() const;
   Socket* socket(const Task& task) const;
-  uint32_t receive(Task& task, const Packet& packet);
-  void connect_again(Task& task) const;
+  std::optional<uint32_t> receive(Task& task, const Packet& packet, const tcp::Segment& segment);
+  void connect_again(Task& task, Time when) const;
+  void remind(Task& task);
+  void note(const Task& task, ConnectionEvent::Kind kind) const;
   void send(const Task& task, tcp::Segment segment);
 
   const Plan& plan_;

@@ -36,9 +36,9 @@ inline Mac phone_mac(const Scenario& scenario, PhoneIndex phone) {
   return numbered_mac(3, original == kNone ? phone : original);
 }
 
-// The internet host. It answers no ARP or neighbour solicitation, so an uplink needs a permanent neighbour
-// entry for it. Probes "from a place in the mesh" also have its address, and enter at that router's radio, so
-// reverse path filters must be off.
+// Every provider's gateway. It answers pings, but no ARP or neighbour solicitation, so an uplink needs a
+// permanent neighbour entry for it. Probes "from a place in the mesh" also have the internet host's address,
+// and enter at that router's radio, so reverse path filters must be off.
 inline constexpr Mac kInternetMac = numbered_mac(4, 1);
 
 // One end of a download that is real, and not the model. Segments begin at their TCP header.
@@ -47,12 +47,16 @@ class Socket {
   enum class End : uint8_t { phone, host };
   // How often it is asked for segments when none has come.
   static constexpr Duration kLook = 1ms;
+  // The phone sends a keepalive after each such silence.
+  static constexpr Seconds kKeepalive = 5s;
 
   virtual ~Socket() = default;
   virtual void give(const Packet& packet) = 0;
   virtual std::vector<Buffer> take() = 0;
-  // The phone's: how many more bytes have come in order.
-  virtual uint32_t read() = 0;
+  // The phone's: gives up its connection, if it has one, and begins another from that port.
+  virtual void connect_from(uint16_t port) = 0;
+  // The phone's: how many more bytes have come in order, or nothing once it has been reset.
+  virtual std::optional<uint32_t> read() = 0;
 };
 
 // What runs the routers. Each call comes from inside World::advance, on the thread of the router's shard, and
@@ -62,7 +66,7 @@ class Engine {
   virtual ~Engine() = default;
 
   // The router's first start in the warm-up comes as a `start` step with an empty disk. After that come the
-  // scenario's steps that name it: kill, start, pause, resume, clock, disk and slow.
+  // scenario's steps that name it: kill, start, pause, resume, clock, disk, slow and provider.
   virtual void apply(Time now, RouterIndex router, const Step& step) = 0;
   // A `bounce` begins or ends.
   virtual void set_radio(Time now, RouterIndex router, bool up) = 0;

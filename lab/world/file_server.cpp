@@ -27,16 +27,14 @@ void FileServer::on(const letters::ToServer& letter) {
   const auto packet = parse_packet(letter.frame);
   const uint32_t download = packet ? download_of(site_.shard().plan(), *packet) : kNone;
   if (!packet || download == kNone) return;
+  const auto segment = tcp::decode(packet->payload);
+  if (!segment) return;
   Transfer& transfer = transfers_[download];
-  if (Socket* real = site_.shard().engine().socket(download, Socket::End::host)) {
-    real->give(*packet);
-  } else {
-    const auto segment = tcp::decode(packet->payload);
-    if (!segment) return;
-    if (segment->syn && segment->source_port > transfer.port) transfer = {.port = segment->source_port};
-    if (segment->source_port != transfer.port) return;
-    if (!segment->syn) transfer.sender.on_ack(site_.shard().now(), *segment);
-  }
+  // A border's NAT keeps the phone's port, since no other phone talks to this one of the host's.
+  if (segment->syn && segment->source_port > transfer.port)
+    transfer = {.port = segment->source_port,
+                .translated = {segment->source_port, segment->destination_port}};
+  if (segment->source_port != transfer.port || (segment->syn && transfer.state != State::connecting)) return;
   transfer.uplink = letter.uplink;
   transfer.header = {.from = kInternetMac,
                      .v6 = packet->v6,
@@ -45,13 +43,40 @@ void FileServer::on(const letters::ToServer& letter) {
                      .source6 = kInternetIpv6,
                      .destination6 = packet->source6,
                      .traffic_class = site_.shard().plan().options.ecn ? kEcnCapable : uint8_t{0}};
+  // A repeated SYN may try another way.
+  if (segment->syn && transfer.translated.outside.uplink != letter.uplink) transfer.translated.outside = {};
+  if (transfer.state <= State::open) {
+    if (!segment->syn) transfer.state = segment->fin ? State::closed : State::open;
+    if (!keeps_exit(download, {letter.uplink, packet->source, segment->source_port}))
+      transfer.state = State::reset;
+  }
+  Socket* real = site_.shard().engine().socket(download, Socket::End::host);
+  real != nullptr&& transfer.state != State::reset ? real->give(*packet) : answer(download, *segment);
+  serve(download);
+}
+
+bool FileServer::keeps_exit(uint32_t download, const Outside& from) {
   Shard& shard = site_.shard();
+  Transfer& transfer = transfers_.at(download);
   const PhoneIndex phone = shard.plan().scenario.steps[shard.plan().downloads[download]].phone;
-  if (through_nat(transfer) && !transfer.reset)
-    transfer.reset = !transfer.translated.on_packet(shard.log(), shard.now(), phone, letter.uplink);
-  if (!transfer.reset) return serve(download);
-  const auto port = static_cast<uint16_t>(kFirstDownloadPort + download);
-  send(transfer, tcp::encode({.source_port = port, .destination_port = transfer.port, .reset = true}, 0));
+  return !through_nat(transfer) || transfer.translated.on_packet(shard.log(), shard.now(), phone, from);
+}
+
+void FileServer::answer(uint32_t download, const tcp::Segment& segment) {
+  Transfer& transfer = transfers_.at(download);
+  tcp::Segment reply{segment.destination_port, segment.source_port, segment.ack, segment.seq + 1};
+  if (transfer.state == State::reset) {
+    reply.acknowledges = false;
+    reply.reset = true;
+  } else if (segment.syn) {
+    reply.seq = tcp::kBeforeFirst;
+    reply.syn = true;
+  } else if (segment.fin) {
+    reply.fin = true;
+  } else if (segment.seq != tcp::kBeforeFirst) {
+    return transfer.sender.on_ack(site_.shard().now(), segment);
+  }
+  send(transfer, tcp::encode(reply, 0));
 }
 
 bool FileServer::through_nat(const Transfer& transfer) const {
@@ -77,9 +102,9 @@ void FileServer::serve(uint32_t download) {
   const Step& step = shard.plan().scenario.steps[shard.plan().downloads[download]];
   if (shard.elapsed() >= step.t + step.length) return;
   Transfer& transfer = transfers_.at(download);
-  if (transfer.reset) return;
-  if (!through_nat(transfer)) transfer.uplink = uplink_for(step.phone, transfer.uplink);
   Socket* real = shard.engine().socket(download, Socket::End::host);
+  if (transfer.state > State::open || (transfer.state == State::connecting && real == nullptr)) return;
+  if (!through_nat(transfer)) transfer.uplink = uplink_for(step.phone, transfer.uplink);
   for (const Buffer& segment : real != nullptr ? real->take() : modelled_segments(download))
     send(transfer, segment);
   const Time due = real != nullptr ? shard.now() + Socket::kLook : transfer.sender.next_due();
@@ -104,8 +129,8 @@ RouterIndex FileServer::uplink_for(PhoneIndex phone, RouterIndex last) const {
   Shard& shard = site_.shard();
   const Truth& truth = shard.truth();
   const RouterIndex router = shard.plan().keeper(phone, shard.elapsed());
-  const bool gone =
-      truth.state(last) == RouterState::off || (truth.running(last) && !truth.together(last, router));
+  const bool gone = !truth.has_provider(last) || truth.state(last) == RouterState::off ||
+                    (truth.running(last) && !truth.together(last, router));
   const RouterIndex nearest = gone ? truth.nearest_uplink(router) : kNone;
   return nearest == kNone ? last : nearest;
 }

@@ -25,6 +25,8 @@ class FileServer {
   void on(const letters::ServerWake& wake);
 
  private:
+  enum class State : uint8_t { connecting, open, reset, closed };
+
   struct Transfer {
     Packet header;  // of its data
     uint16_t port = 0;
@@ -32,11 +34,13 @@ class FileServer {
     Time armed = kNever;
     tcp::Sender sender;
     Connection translated;  // if it comes through NAT
-    bool reset = false;
+    State state = State::connecting;
   };
 
   bool through_nat(const Transfer& transfer) const;
   void send(const Transfer& transfer, Bytes segment);
+  bool keeps_exit(uint32_t download, const Outside& from);
+  void answer(uint32_t download, const tcp::Segment& segment);
   void serve(uint32_t download);
   std::vector<Buffer> modelled_segments(uint32_t download);
   RouterIndex uplink_for(PhoneIndex phone, RouterIndex last) const;

@@ -24,8 +24,8 @@ struct End {};
 
 struct PhoneWake { PhoneIndex phone; };
 struct Arrival { std::unique_ptr<Phone> phone; };
-// An upstream probe has arrived: through that uplink, or at another phone.
-struct Receipt { ProbeId probe; RouterIndex uplink; uint16_t port; };
+// An upstream probe has arrived: at the internet host, or with no uplink at another phone.
+struct Receipt { ProbeId probe; Outside from; uint16_t port; };
 // A download's packet for the internet host, which left by that uplink.
 struct ToServer { RouterIndex uplink; Buffer frame; };
 struct ServerWake { uint32_t download; };

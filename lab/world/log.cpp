@@ -39,8 +39,11 @@ std::vector<uint32_t> merge_series(std::vector<Log>& logs, Duration origin, size
   for (const Log::Sent& sent : gather(logs, &Log::sent)) {
     std::vector<Probe>& probes = record.series.at(size_t{first[sent.id.phone]} + sent.id.series).probes;
     if (probes.size() <= sent.id.number) probes.resize(sent.id.number + 1);
-    probes[sent.id.number] = {
-        .sent = sent.t - origin, .from = sent.from, .address = sent.address, .off_prefix = sent.off_prefix};
+    probes[sent.id.number] = {.sent = sent.t - origin,
+                              .from = sent.from,
+                              .address = sent.address,
+                              .off_prefix = sent.off_prefix,
+                              .exit = sent.exit};
   }
   for (const Log::Seen& seen : gather_in_order(logs, &Log::arrived, origin)) {
     Probe& probe = record.series.at(first.at(seen.id.phone) + seen.id.series).probes.at(seen.id.number);
@@ -85,11 +88,9 @@ void merge_logs(std::vector<Log>& logs, Time origin, const Scenario& scenario, R
   }
   record.table_events = gather_in_order(logs, &Log::table_events, shift);
   record.notices = gather_in_order(logs, &Log::notices, shift);
-  record.exits = gather_in_order(logs, &Log::exits, shift);
+  record.connections = gather_in_order(logs, &Log::connections, shift);
   // Each is in the log of its phone's router, and not of its own.
-  std::ranges::sort(record.exits, {}, [](const Exit& exit) {
-    return std::tie(exit.t, exit.router, exit.phone, exit.former, exit.lasted);
-  });
+  std::ranges::sort(record.connections);
   record.tables = gather_in_order(logs, &Log::tables, shift);
   std::ranges::sort(record.tables, {}, &TableDump::router);
 

@@ -19,6 +19,7 @@ struct Log {
     Ipv4 address;
     Duration t;
     bool off_prefix;
+    RouterIndex exit;
   };
   struct Seen {
     ProbeId id;
@@ -43,7 +44,7 @@ struct Log {
   std::deque<ProbeId> faded;
   std::deque<Seen> passed;  // traced probes, at each router
   std::deque<Delivery> deliveries;
-  std::deque<Exit> exits;
+  std::deque<ConnectionEvent> connections;
   std::vector<Used> used;
   std::vector<std::vector<uint32_t>> air;  // Record::air, in one log
 };

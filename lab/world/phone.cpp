@@ -185,9 +185,9 @@ void Phone::on_frame(Bytes frame) {
   arm();
 }
 
-void Phone::on_receipt(ProbeId probe, RouterIndex uplink, uint16_t port) {
-  if (port != 0) prober_.on_connection_used(port, uplink);
-  prober_.on_arrived(probe, uplink);
+void Phone::on_receipt(ProbeId probe, const Outside& from, uint16_t port) {
+  if (port != 0) prober_.on_connection_used(probe, port, from);
+  prober_.on_arrived(probe, from.uplink);
   arm();
 }
 
@@ -195,7 +195,7 @@ void Phone::send_frame(Buffer frame) { site_->access_point().from_phone(std::mov
 
 void Phone::on_datagram(const Datagram& datagram) {
   const bool ours = datagram.receiver == index_;
-  site_->on_probe_arrived(datagram, ours ? kNone : index_, false);
+  site_->on_probe_arrived(datagram, ours ? kNone : index_);
   if (!ours) return;
   if (!std::exchange(reached_, true)) note(Saw::reached);
   if (!datagram.upstream) prober_.on_arrived(datagram.id, kNone);

@@ -28,7 +28,7 @@ class Phone : Stack::Listener {
   void admit(Duration delay, Duration span);
   void on_begin();
   void on_frame(Bytes frame);
-  void on_receipt(ProbeId probe, RouterIndex uplink, uint16_t port);
+  void on_receipt(ProbeId probe, const Outside& from, uint16_t port);
   void on_deauthenticated();
   void on_power_lost();
   void on_router_started();
@@ -45,6 +45,7 @@ class Phone : Stack::Listener {
   void on_sight(const Sight& sight) override;
   void on_datagram(const Datagram& datagram) override;
   void on_tcp(const Packet& packet) override;
+  void on_refused(uint16_t port) override { prober_.on_refused(port); }
 
   Time next_step() const;
   void perform(uint32_t index);

@@ -24,6 +24,10 @@ constexpr Duration kArrivalDelay = 300ms;
 constexpr Duration kPromise = 2s;
 constexpr Duration kTraceInterval = 500ms;
 constexpr Duration kShortTraceInterval = 200ms;
+constexpr Duration kConnectAgain = 200ms;
+constexpr Duration kImpatience = 1s;
+// Linux's NAT forgets a datagram that has had no reply after 30 s.
+constexpr Duration kNatMemory = 25s;
 constexpr Duration kLastProbe = 1s;  // before the end, so that none is still on its way
 
 }  // namespace
@@ -145,7 +149,7 @@ void Prober::on_left(uint32_t step) {
 void Prober::on_address_changed() {
   stay_at_ = kNever;
   newest_ = {};
-  for (Task& task : tasks_) task.connection = {};
+  for (Task& task : tasks_) task.connect_again();
   std::erase_if(tasks_, [](const Task& task) {
     return !task.series.stream() && (task.series.kind != Kind::handover || task.sent > 0);
   });
@@ -165,18 +169,50 @@ void Prober::on_arrived(ProbeId probe, RouterIndex uplink) {
   tasks_.erase(task);
 }
 
-// After a reset the program connects again at once.
-void Prober::on_connection_used(uint16_t port, RouterIndex uplink) {
-  const auto task = std::ranges::find_if(
-      tasks_, [&](const Task& each) { return each.series.upstream && each.connection.port == port; });
-  if (task == tasks_.end()) return;
-  // Any other series ends with this packet, so there is nothing to keep.
-  if (!task->series.stream()) task->connection = {port, uplink, now()};
-  if (!task->connection.on_packet(phone_.site().shard().log(), now(), phone_.index(), uplink)) {
-    task->connection = {};
-  } else if (newest_.exit == kNone || task->connection.began >= newest_.began) {
-    newest_ = task->connection;
+// The first try that gets through is the connection. After a reset the program connects again at once.
+void Prober::on_connection_used(ProbeId probe, uint16_t port, const Outside& from) {
+  const auto task = std::ranges::find(tasks_, probe.series, &Task::number);
+  if (task == tasks_.end() || probe.number < task->first_try) return;
+  Connection& connection = task->connection;
+  if (!connection.open()) connection.port = port;
+  if (connection.port != port) return;
+  // Any series but a stream ends with this packet, so there is nothing to keep.
+  if (task->series.stream() &&
+      !connection.on_packet(phone_.site().shard().log(), now(), phone_.index(), from))
+    return task->connect_again();
+  newest_ = {port, kConnectionPort, from, now()};
+}
+
+void Prober::on_refused(uint16_t port) {
+  for (Task& task : tasks_) {
+    if (!task.series.upstream || task.connection.port != port || !task.connection.open()) continue;
+    task.connection.note(phone_.site().shard().log(), now(), phone_.index(), here(),
+                         ConnectionEvent::Kind::ended);
+    task.connect_again();
   }
+}
+
+// Each try has a port of its own. A phone whose connection hangs sees whether a new one works.
+void Prober::send_on_connection(Task& task) {
+  Connection& connection = task.connection;
+  if (!connection.open()) {
+    if (connection.port == 0 || now() - connection.heard >= kConnectAgain)
+      connection = {ephemeral_port(connections_++), kConnectionPort, {}, now()};
+  } else if (phone_.associated() && now() - std::max(connection.heard, task.waited_at) >= kImpatience) {
+    connection.note(phone_.site().shard().log(), now(), phone_.index(), here(),
+                    ConnectionEvent::Kind::waited);
+    task.waited_at = now();
+    wants_connection_ = true;
+  }
+}
+
+// Its NAT still knows it, and has a provider.
+bool Prober::can_answer(const Connection& connection) const {
+  Shard& shard = phone_.site().shard();
+  const Duration silence = now() - connection.heard;
+  const RouterIndex uplink = connection.outside.uplink;
+  return connection.open() && silence < kNatMemory && shard.truth().has_provider(uplink) &&
+         shard.truth().power_lost_at(uplink) < shard.elapsed() - silence - plan_.lookahead;
 }
 
 bool Prober::through_nat(const Task& task) const {
@@ -184,7 +220,7 @@ bool Prober::through_nat(const Task& task) const {
 }
 
 RouterIndex Prober::uplink_of(const Task& task) const {
-  return through_nat(task) ? task.connection.exit : uplink_;
+  return through_nat(task) ? task.connection.outside.uplink : uplink_;
 }
 
 void Prober::open_connection() {
@@ -199,7 +235,8 @@ void Prober::open_connection() {
 // for as long as that is in reach.
 RouterIndex Prober::exit_for(Task& task, RouterIndex router) {
   const auto in_reach = [&](const Connection& connection) {
-    return connection.exit != kNone && phone_.site().shard().truth().together(connection.exit, router);
+    return can_answer(connection) &&
+           phone_.site().shard().truth().together(connection.outside.uplink, router);
   };
   if (task.series.kind == Kind::flow) {
     const auto twin = std::ranges::find_if(tasks_, [&](const Task& each) {
@@ -210,7 +247,8 @@ RouterIndex Prober::exit_for(Task& task, RouterIndex router) {
     task.connection = newest_;
     wants_connection_ = wants_connection_ || !in_reach(newest_);
   }
-  return in_reach(task.connection) ? task.connection.exit : kNone;
+  if (!in_reach(task.connection)) task.connection = {};
+  return task.connection.outside.uplink;
 }
 
 Time Prober::next_due() const {
@@ -263,7 +301,7 @@ Duration Prober::interval(const Task& task) const {
 
 RouterIndex Prober::uplink_for(RouterIndex router) {
   const Truth& truth = phone_.site().shard().truth();
-  if (uplink_ != kNone && truth.together(uplink_, router)) return uplink_;
+  if (uplink_ != kNone && truth.leads_out(uplink_, router)) return uplink_;
   const RouterIndex nearest = truth.nearest_uplink(truth.together(here(), router) ? here() : router);
   if (nearest != kNone) uplink_ = nearest;
   return nearest;
@@ -273,6 +311,7 @@ RouterIndex Prober::source_for(Task& task) {
   const Truth& truth = phone_.site().shard().truth();
   Series& series = task.series;
   const RouterIndex target = series.kind == Kind::handover ? plan_.scenario.steps[series.step].to : here();
+  if (!can_answer(task.connection)) task.connection = {};
   if (series.kind == Kind::restart && task.sent > 0) {
     // The source stays, though its own daemon may be the one that restarts.
     const RouterIndex source = series.end == End::internet ? uplink_of(task) : task.place;
@@ -288,6 +327,7 @@ RouterIndex Prober::source_for(Task& task) {
     if (uplink != kNone || (series.stream() && series.kind != Kind::restart)) return uplink;
     // The fragment has lost its uplinks, or the phone has no connection, and it must still be probed.
     if (task.sent == 0) series.end = End::place;
+    if (task.place == kNone) task.place = truth.nearest_uplink(target);
   }
   if (task.place == kNone || !truth.together(task.place, target)) {
     const auto members = truth.members(target);
@@ -299,14 +339,14 @@ RouterIndex Prober::source_for(Task& task) {
 void Prober::send_downstream(Task& task) {
   const RouterIndex source = source_for(task);
   if (source == kNone) return;
-  const bool by_wire =
-      task.series.end == End::internet && source == uplink_of(task) && plan_.scenario.routers[source].uplink;
+  const bool by_wire = task.series.end == End::internet && source == uplink_of(task) &&
+                       phone_.site().shard().truth().has_provider(source);
   const Ipv4 address = phone_.stack().address();
   Packet header{.to = by_wire ? wire_mac(source) : radio_mac(source),
                 .from = kInternetMac,
                 .v6 = task.series.ipv6,
                 .source = kInternetIpv4,
-                .destination = address,
+                .destination = by_wire && through_nat(task) ? task.connection.outside.address : address,
                 .source6 = kInternetIpv6,
                 .ttl = static_cast<uint8_t>(by_wire ? 64 : 255)};
   // A phone that has formed no address is probed at the one that it should have.
@@ -328,7 +368,7 @@ void Prober::send_upstream(Task& task) {
   const PhoneIndex peer = series.peer;
   const Ipv4 to = peer == kNone ? kInternetIpv4 : shard.address_of(peer);
   if (to == Ipv4{}) return;
-  if (through_nat(task) && task.connection.port == 0) task.connection = {ephemeral_port(connections_++)};
+  if (through_nat(task)) send_on_connection(task);
   const Datagram datagram = record(task, now(), here(), peer);
   if (series.ipv6) return phone_.stack().send(kInternetIpv6, datagram, bytes_of(task));
   phone_.stack().send(to, datagram, bytes_of(task));
@@ -346,6 +386,7 @@ bool Prober::aim_upstream(Task& task) {
   series = {series.phone, series.kind, uplink ? End::internet : End::phone, true, false, series.step, peer};
   task.number = kNone;
   task.sent = 0;
+  task.connect_again();
   return true;
 }
 
@@ -380,9 +421,8 @@ Datagram Prober::record(Task& task, Time when, RouterIndex from, PhoneIndex rece
   const bool off_prefix =
       task.series.upstream && task.series.ipv6 &&
       phone_.stack().address6() != address_in(plan_.pool.subnet_of(address), phone_.mac());
-  log.sent.push_back({id, from, address, when - Time{}, off_prefix});
-  return {
-      id, task.series.upstream, traced, receiver, 0, through_nat(task) ? task.connection.port : uint16_t{0}};
+  log.sent.push_back({id, from, address, when - Time{}, off_prefix, task.connection.outside.uplink});
+  return {id, task.series.upstream, traced, receiver, 0, task.connection.port, task.connection.outside.port};
 }
 
 size_t Prober::bytes_of(const Task& task) const {

@@ -24,7 +24,8 @@ class Prober {
   // `uplink` is the one that brought an upstream probe to the internet host, or kNone.
   void on_arrived(ProbeId probe, RouterIndex uplink);
   // The same, before that, if the probe went through NAT from that port.
-  void on_connection_used(uint16_t port, RouterIndex uplink);
+  void on_connection_used(ProbeId probe, uint16_t port, const Outside& from);
+  void on_refused(uint16_t port);
 
   void run();
   Time next_due() const;
@@ -44,7 +45,14 @@ class Prober {
     Time trace_at;
     Time steady_since = kNever;  // handover: the first arrival after the last silence
     Time last_arrival = kNever;
-    Connection connection;  // if it goes through NAT
+    Connection connection;   // if it goes through NAT
+    uint32_t first_try = 0;  // the number of its first probe since it last had to connect
+    Time waited_at;
+
+    void connect_again() {
+      connection = {};
+      first_try = sent;
+    }
   };
 
   Time now() const;
@@ -64,6 +72,8 @@ class Prober {
   bool through_nat(const Task& task) const;
   RouterIndex uplink_of(const Task& task) const;
   void open_connection();
+  void send_on_connection(Task& task);
+  bool can_answer(const Connection& connection) const;
   RouterIndex exit_for(Task& task, RouterIndex router);
   RouterIndex uplink_for(RouterIndex router);
   bool aim_upstream(Task& task);
@@ -81,7 +91,7 @@ class Prober {
   RouterIndex previous_ = kNone;  // the router that it last left
   RouterIndex uplink_ = kNone;    // that the internet host uses for it
   Time stay_at_ = kNever;
-  Connection newest_;  // of those that have an exit
+  Connection newest_;  // the one that the host last heard
   uint32_t connections_ = 0;
   bool wants_connection_ = false;
 };

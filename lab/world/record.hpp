@@ -57,6 +57,7 @@ struct Probe {
   bool faded = false;           // lost by chance, on a link that delivers most frames
   bool off_prefix = false;      // by IPv6, from a phone that lacks the prefix of `address`
   Duration again = kLost;       // when a second copy arrived
+  RouterIndex exit = kNone;     // the uplink that NAT has tied its connection to
 };
 
 // Probes sent for one purpose, in order. All but flows are for one association and one address, and end when
@@ -115,13 +116,25 @@ struct Delivery {
   uint32_t bytes = 0;
 };
 
-// A connection through NAT left by an uplink for the first time. That reset it, if it had a former one.
-struct Exit {
+// Something befell a call, a download or a background flow that goes through NAT.
+struct ConnectionEvent {
+  enum class Kind : uint8_t {
+    tried,   // the phone sent a SYN
+    opened,  // its first packet left, by `router`
+    moved,   // a packet left by `router` under another public address or port, which reset it
+    waited,  // the phone sent on it, after a second or more with no answer
+    ended,   // the phone was told so, by RST or ICMP
+  };
+
   Duration t{};
-  RouterIndex router = 0;
+  Kind kind{};
+  RouterIndex router = 0;  // the phone's, unless the kind says otherwise
   PhoneIndex phone = 0;
-  RouterIndex former = kNone;
-  Duration lasted{};  // by the former
+  uint16_t port = 0;
+  uint16_t host_port = 0;
+  Duration silence{};  // since it last worked
+
+  auto operator<=>(const ConnectionEvent&) const = default;
 };
 
 // In frames: a packet crossed one link twice in the same direction, which being turned back by a roam does
@@ -227,7 +240,7 @@ struct Record {
   std::vector<TableEvent> table_events;
   std::vector<Notice> notices;
   std::vector<Loop> loops;
-  std::vector<Exit> exits;
+  std::vector<ConnectionEvent> connections;
 
   std::vector<Series> series;                 // by phone, and then by when they began
   std::vector<Path> paths;                    // by series, and then by probe

@@ -43,18 +43,22 @@ void Site::transmit(Port port, Bytes frame) {
     return;
   }
   const auto packet = parse_packet(frame);
-  if (!packet || (packet->v6 ? packet->destination6 != kInternetIpv6 : packet->destination != kInternetIpv4))
-    return;
+  // A wrapping that leaks is lost, so that the checks see it.
+  if (!packet || !packet->wrapping.empty() || !shard_.truth().has_provider(index_)) return;
+  if (auto reply = echo_reply(*packet))
+    return post(shard_.now() + shard_.plan().lookahead, letters::Frame{Port::wire, kNone, std::move(*reply)});
+  if (packet->v6 ? packet->destination6 != kInternetIpv6 : packet->destination != kInternetIpv4) return;
   if (packet->protocol == Protocol::tcp) return server_.on_wire(*packet, frame);
-  if (const auto datagram = parse_datagram(*packet)) on_probe_arrived(*datagram, kNone, true);
+  if (const auto datagram = parse_datagram(*packet))
+    on_probe_arrived(*datagram, kNone, {index_, packet->source, datagram->outside_port});
 }
 
-void Site::on_probe_arrived(const Datagram& datagram, PhoneIndex stranger, bool at_internet) {
+void Site::on_probe_arrived(const Datagram& datagram, PhoneIndex stranger, const Outside& from) {
   shard_.log().arrived.push_back({datagram.id, index_, stranger, shard_.now() - Time{}});
   if (!datagram.upstream || stranger != kNone) return;
   const Plan& plan = shard_.plan();
   post(plan.keeper(datagram.id.phone, shard_.elapsed()), shard_.now() + plan.lookahead,
-       letters::Receipt{datagram.id, at_internet ? index_ : kNone, datagram.port});
+       letters::Receipt{datagram.id, from, datagram.port});
 }
 
 void Site::note(PhoneIndex phone, Sight sight) {
@@ -109,6 +113,7 @@ void Site::on(letters::Frame& frame) {
   if (datagram && datagram->traced)
     shard_.log().passed.push_back({datagram->id, index_, kNone, shard_.now() - Time{}});
   if (!powered_ || (frame.port == Port::radio && bounces_ > 0)) return;
+  if (frame.port == Port::wire && !shard_.truth().has_provider(index_)) return;
   if (frame.link != kNone && !shard_.truth().link(frame.link).up) return;
   if (datagram && frame.link != kNone) radio_.on_crossing(frame.link, *packet, *datagram);
   shard_.engine().receive(shard_.now(), index_, frame.port, frame.bytes);
@@ -171,7 +176,7 @@ void Site::on(letters::Arrival& arrival) {
 
 void Site::on(letters::Receipt& receipt) {
   const auto phone = phones_.find(receipt.probe.phone);
-  if (phone != phones_.end()) phone->second->on_receipt(receipt.probe, receipt.uplink, receipt.port);
+  if (phone != phones_.end()) phone->second->on_receipt(receipt.probe, receipt.from, receipt.port);
 }
 
 // In a large district a router's residents join together, so that their records cross it as a few long runs.

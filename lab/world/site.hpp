@@ -33,7 +33,7 @@ class Site {
   void transmit(Port port, Bytes frame);
   void report(const Event& event);
   void note(PhoneIndex phone, Sight sight);
-  void on_probe_arrived(const Datagram& datagram, PhoneIndex stranger, bool at_internet);
+  void on_probe_arrived(const Datagram& datagram, PhoneIndex stranger, const Outside& from = {});
 
   void on(letters::Frame& frame);
   void on(letters::Station& station);

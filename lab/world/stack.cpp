@@ -16,12 +16,26 @@ constexpr Mac kAllRoutersMac{{0x33, 0x33, 0, 0, 0, 2}};
 constexpr Ipv6 kAllRouters{{0xff, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2}};
 
 enum Icmp : uint8_t {
+  kUnreachable = 3,
   kRouterSolicitation = 133,
   kRouterAdvertisement = 134,
   kNeighbourSolicitation = 135,
   kNeighbourAdvertisement = 136,
 };
 enum NdOption : uint8_t { kSourceAddress = 1, kTargetAddress = 2, kPrefixInformation = 3 };
+
+// As in Linux, only a hard error reaches a UDP program, and none ends an open TCP connection.
+std::optional<uint16_t> refused_port(const Packet& packet) {
+  constexpr std::array kHardCodes{2, 3, 6, 7, 8, 9, 10, 13, 14, 15};
+  Reader in(packet.payload);
+  if (in.u8() != kUnreachable || std::ranges::count(kHardCodes, in.u8()) == 0) return std::nullopt;
+  in.take(6);
+  Reader quoted(in.take((in.u8() & 0xfU) * 4 - 1));
+  quoted.take(8);
+  const uint16_t port = in.u16();
+  return Protocol{quoted.u8()} == Protocol::udp && in.u16() == kConnectionPort ? std::optional(port)
+                                                                               : std::nullopt;
+}
 
 }  // namespace
 
@@ -189,7 +203,7 @@ void Stack::receive(Bytes frame) {
   if (packet->protocol == Protocol::icmp6) return on_icmp6(*packet);
   const bool ours = packet->v6 ? has(packet->destination6) : packet->destination == address();
   if (!ours || !packet->wrapping.empty()) return;
-  if (packet->protocol == Protocol::icmp) return on_ping(*packet);
+  if (packet->protocol == Protocol::icmp) return on_icmp(*packet);
   if (packet->protocol == Protocol::tcp) return listener_.on_tcp(*packet);
   if (const auto datagram = parse_datagram(*packet)) listener_.on_datagram(*datagram);
 }
@@ -214,7 +228,8 @@ void Stack::on_arp(const Arp& arp) {
   put(std::exchange(known->waiting, {}));
 }
 
-void Stack::on_ping(const Packet& packet) {
+void Stack::on_icmp(const Packet& packet) {
+  if (const auto port = refused_port(packet)) listener_.on_refused(*port);
   if (auto reply = echo_reply(packet)) route(packet.source, std::move(*reply));
 }
 

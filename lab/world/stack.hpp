@@ -21,6 +21,8 @@ class Stack : DhcpClient::Listener {
     virtual void on_sight(const Sight& sight) = 0;
     virtual void on_datagram(const Datagram& datagram) = 0;
     virtual void on_tcp(const Packet& packet) = 0;
+    // An ICMP error has ended the UDP socket with that port.
+    virtual void on_refused(uint16_t port) = 0;
   };
 
   Stack(Listener& listener, Mac mac, uint64_t seed, Make make, bool dual_stack);
@@ -77,7 +79,7 @@ class Stack : DhcpClient::Listener {
   Time check_due() const;
   void check_gateway();
   void on_arp(const Arp& arp);
-  void on_ping(const Packet& packet);
+  void on_icmp(const Packet& packet);
   void on_icmp6(const Packet& packet);
   void on_advertisement(Mac router, Reader in);
   void solicit();
