@@ -33,7 +33,7 @@ The memory is that of an empty program linked to each, on Debian 12. Only the la
 In ten flushes on a busy 32-core machine, the table was back after 4.3 to 7.0 ms.
 
 **That gap is not free.** With no NAT rule left anywhere, the kernel unhooks NAT, takes a server's packet for its own, and answers with a reset. Any NAT rule of the operator's keeps the hooks, and then nothing
-is lost. A second table with `flags owner` could keep them too, but has the fault above. `test_a_download_outlives_a_firewalls_reload` has both cases, and expects the one to fail.
+is lost. [A second table with `flags owner`](firewall-and-flush.md) later closed the gap.
 
 ## What a packet costs
 

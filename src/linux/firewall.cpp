@@ -39,29 +39,47 @@ void Firewall::read_notices() {
 }
 
 Time Firewall::poll(Time now) {
-  if (worker_.busy() || (!outdated_ && changes_ == 0)) return kNever;
+  const bool intact = !outdated_ && changes_ == 0;
+  if (worker_.busy() || (intact && copied_)) return kNever;
   if (now < not_before_) return not_before_;
-  if (changes_ != 0 && std::exchange(quiet_until_, now + 10s) < now)
-    log("the nftables table inet {} was changed or removed; putting it back", kFirewallTable);
-  outdated_ = false;
-  changes_ = 0;
   not_before_ = now + kLeastInterval;
-  worker_.start([chains = chains_] { load_firewall(chains); },
-                [this](const std::string& error) { on_load(error); });
-  if (!tried_) worker_.finish();
+  intact ? start_copy() : start_load(now);
+  while (!tried_ && worker_.busy()) worker_.finish();
+  tried_ = true;
   return now;
 }
 
+void Firewall::start_load(Time now) {
+  if (changes_ != 0 && std::exchange(quiet_until_, now + 10s) < now)
+    log("the nftables table inet {} was changed or removed; putting it back", kFirewallTable);
+  outdated_ = copied_ = false;
+  changes_ = 0;
+  worker_.start([chains = chains_] { load_firewall(chains); },
+                [this](const std::string& error) { on_load(error); });
+}
+
 void Firewall::on_load(const std::string& error) {
-  tried_ = true;
+  note_outcome(error);
+  loaded_ = error.empty();
+  outdated_ |= !loaded_;
   read_notices();
+  if (loaded_ && changes_ != 0) --changes_;
+  start_copy();
+}
+
+// What another program has done to the table must not be copied. Notices tell of that up to the generation,
+// and the kernel refuses the copy after it.
+void Firewall::start_copy() {
+  const uint32_t generation = copy_.generation();
+  read_notices();
+  if (outdated_ || changes_ != 0) return;
+  worker_.start([this, generation] { copied_ = copy_.renew(generation); },
+                [this](const std::string& error) { note_outcome(error); });
+}
+
+void Firewall::note_outcome(const std::string& error) {
   if (std::exchange(fault_, error) != error && !error.empty()) log_line(error);
-  if (error.empty()) {
-    if (changes_ != 0) --changes_;
-    return;
-  }
-  outdated_ = true;
-  not_before_ = now() + kRetryInterval;
+  if (!error.empty()) not_before_ = now() + kRetryInterval;
 }
 
 }  // namespace tidemesh::os

@@ -10,7 +10,7 @@ import pytest
 from rig import BUILD, Capture, Network, Node, Phone, Router, Transfer, holds_for, wait_for
 from rig.border import FORMER_FIREWALL, POOL6, SERVER, SERVER6, wait_for_state
 from rig.node import Argument
-from test_beside_other_settings import POOL_ONLY, PUBLIC6, ip, known_issue, tunnel_behind_rule
+from test_beside_other_settings import POOL_ONLY, PUBLIC6, ip, tunnel_behind_rule
 from test_border import PUBLIC
 from test_guards_fail_closed import CLOSED, GATEWAY6, district, family_of, heard, listening, served_phone
 from test_health import assert_alerts, scrape
@@ -122,9 +122,8 @@ def test_the_table_is_put_back_after_any_change_and_only_then(net: Network, kern
               lambda: border.run("nft --handle --stateless list table inet tidemesh") == handles, 1)
 
 
-@pytest.mark.parametrize("rest", [OWN_NAT + "add rule ip own out oifname lan0 masquerade", pytest.param(
-    "", marks=known_issue("until the table is back, the kernel takes the server's packets for its own"))],
-    ids=["with-nat", "with-none"])
+@pytest.mark.parametrize("rest", [OWN_NAT + "add rule ip own out oifname lan0 masquerade", ""],
+                         ids=["with-nat", "with-none"])
 def test_a_download_outlives_a_firewalls_reload(net: Network, rest: str) -> None:
     server, border, lamp = district(net)
     phone = online_phone(net, border, lamp)

@@ -95,7 +95,6 @@ def test_ipv6_fragments_cross_a_mesh_bridge_whose_firewall_would_join_them(net: 
     assert datagram_arrives(online_phone(net, border, lamp), server, SERVER6, 3000)
 
 
-@known_issue("the kernel settles NAT at a flow's first packet")
 def test_a_flow_that_begins_during_a_firewalls_reload_gets_its_nat(net: Network) -> None:
     server, border, lamp = district(net)
     phone = online_phone(net, border, lamp)

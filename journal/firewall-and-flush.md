@@ -1,0 +1,30 @@
+# A firewall that outlasts `flush ruleset`
+
+**The problem.** Debian's `/etc/nftables.conf` begins with `flush ruleset`. The daemon [put its table back](border-firewall.md) within 7 ms, and tests with a paused daemon showed three harms in that gap.
+With no NAT rule left, the kernel answered a server's packet with a reset. A flow that began was tracked with no NAT, for good. And nothing guarded the district.
+
+**Decision.** While the daemon runs, a second table has the same rules and `flags owner`. The kernel lets only its socket change it, passes over it at a flush, and removes it with the socket.
+The ordinary table still covers the time when no daemon runs, so it is still put back.
+
+| Option | Why not |
+|---|---|
+| Put the table back faster | Any gap resets a busy download. |
+| One table with `flags owner, persist` | The right end, but it needs Linux 6.9. |
+| One owned table alone | A stopped border would have no NAT and no guard. |
+| An owned table that only keeps the NAT hooks | The district would still be open. |
+| An owned table that drops what the ordinary one has not tagged | Tables share nothing but the packet, whose mark and priority are the operator's. |
+| `nft --interactive` as a child that holds the table | 4.5 MB for good, and OpenWrt builds nft without it. |
+| libnftables | 820 kB on each lamppost |
+| **Copy what nft loaded, by netlink** | Chosen. The rules are still written once, as text. |
+
+Only the last was built.
+
+## What stood in the way
+
+- **A saved ruleset.** `nft list ruleset > /etc/nftables.conf` lists the owned table too. Loading that failed with "Operation not permitted", so `systemctl restart nftables` would have left the operator with no firewall.
+  This is why an owned table was first turned down. Now the name ends in a space, which the listing loses. The saved text then makes another table, which ends with the `nft` that loads it.
+  A listing in JSON keeps the space, and does not load while the daemon runs.
+- **The kernel does not take back all that it lists.** The clamp of TCP's segment size comes with an attribute that it refuses, by the source, and ranges come in falling order. So a test compares the two
+  tables' listings, on Linux 7.3 and 6.1. If a kernel refuses the copy, that is a fault in `status`, and the border works as before.
+- **Another program's change must not be copied.** The first build named the generation that its own load should end in, and loaded again if the kernel refused that. But a program that often
+  adds to a set of its own, as dnsmasq can, would have made a slow border run `nft` without end. Now the notices vouch for the table up to a generation, and only the copying must be undisturbed.
