@@ -6,6 +6,7 @@
 #include "base/bytes.hpp"
 #include "base/time.hpp"
 #include "core/event.hpp"
+#include "core/flow.hpp"
 #include "core/preserved.hpp"
 
 namespace tidemesh {
@@ -77,6 +78,15 @@ class Forwarding {
   // While it is closed, as at the start, no phone's packet leaves by this router's uplink.
   virtual void open_uplink(bool /*open*/) {}
 
+  // Phones' flows, which pass from one daemon to the next. IPv6 flows go under the phone's IPv4 address, and
+  // a router's own under its outbound address.
+  virtual void choose_exits(const ExitChoice& /*choice*/) {}
+  virtual std::vector<Ipv4> phones_with_flows(FlowSide /*side*/) { return {}; }  // or whose flows have lapsed
+  virtual std::vector<Flow> flows(FlowSide /*side*/, Ipv4 /*address*/) { return {}; }
+  // Adds or replaces those flows of a hosted phone. Unless `complete`, it may have others.
+  virtual void bind_flows(Ipv4 /*address*/, std::span<const Flow> /*flows*/, bool /*complete*/) {}
+  virtual void forget_flows(FlowSide /*side*/, Ipv4 /*address*/) {}
+
   // The packet that is being read has a right MAC, if any is needed. Unless `fresh`, it may be a replay.
   virtual void on_authentic(const NextHop& /*from*/, bool /*fresh*/) {}
 
@@ -111,6 +121,8 @@ class Host {
   virtual size_t replay(const Departure& departure, const NextHop& via) = 0;
   // The phone at that address has just come from a router that may do so (see bpf::Arrivals).
   virtual void expect_replay(Ipv4 /*address*/) {}
+  // Forwards an UnsurePacket as if its phone had just sent it.
+  virtual void send_again(Bytes /*packet*/) {}
 
   // Appends to the store's one file, or atomically replaces it, and syncs. The shell answers with
   // Router::on_saved, and is asked for no other write before then.

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/address.hpp"
+#include "base/bytes.hpp"
+#include "base/time.hpp"
+
+namespace tidemesh {
+
+// A border's name, which outlasts its restarts: RouterId::hardware().
+using ExitId = uint32_t;
+
+// One of a phone's connections to the internet (docs/exits.md).
+struct Flow {
+  // `waiting` is for an exit that is lost or unknown. The phone's next packet of an `ended` flow is refused.
+  enum class State : uint8_t { open, waiting, ended };
+
+  uint32_t fingerprint = 0;  // as bpf::fingerprint_of makes it
+  std::optional<ExitId> exit;
+  Duration idle{};
+  State state = State::open;
+  bool closing = false;
+
+  bool v4() const { return (fingerprint & 1) != 0; }
+  bool tcp() const { return (fingerprint & 2) != 0; }
+  // It stands for all the flows of its kind that found no room.
+  bool overflow() const { return fingerprint < 4; }
+  bool operator==(const Flow&) const = default;
+};
+
+// A router has a set of flows for each phone that it hosts. A border has another for each that it lets out.
+enum class FlowSide : uint8_t { hosted, let_out };
+
+struct ExitChoice {
+  std::array<std::optional<ExitId>, 2> best;  // for a new connection: IPv6, then IPv4
+  bool wraps = false;                         // or else every packet follows the default route
+  bool operator==(const ExitChoice&) const = default;
+};
+
+// A phone's packet whose flow was not in its set, and may have begun elsewhere.
+struct UnsurePacket {
+  Ipv4 address;  // the phone's, for IPv6 too; or this router's outbound address
+  uint32_t fingerprint = 0;
+  std::optional<ExitId> guess;  // where it has been sent
+  Bytes bytes;                  // in the shell's own form, for Host::send_again
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "core/host.hpp"
+#include "linux/bpf/flows.hpp"
+
+namespace tidemesh::bpf {
+
+inline __u32 exit_code(std::optional<ExitId> exit) { return exit ? kExit | *exit % kExit : 0; }
+inline std::optional<ExitId> exit_of(__u32 code) {
+  return code != 0 ? std::optional(code % kExit) : std::nullopt;
+}
+inline Steering steering_of(const ExitChoice& choice) {
+  return {{exit_code(choice.best[0]), exit_code(choice.best[1])}, choice.wraps ? 1U : 0U};
+}
+
+// Turns the core's flows into FlowSets and back, for the daemon and the simulator. Each keeps the sets in its
+// own way, and also overrides choose_exits, phones_with_flows and forget_flows.
+class FlowStore : public Forwarding {
+ public:
+  std::vector<Flow> flows(FlowSide side, Ipv4 address) final { return list(read_set(side, address)); }
+
+  void bind_flows(Ipv4 address, std::span<const Flow> flows, bool complete) final {
+    FlowSet set = read_set(FlowSide::hosted, address);
+    const __u32 beat = FlowSet::beat_of(flow_clock());
+    for (const Flow& flow : flows) {
+      FlowSet::Entry* place =
+          flow.overflow() ? &set.overflow[flow.fingerprint] : set.find(beat, flow.fingerprint);
+      if (place == nullptr) place = set.room(beat, flow.fingerprint, FlowSet::kWays);
+      if (place == nullptr) continue;
+      const auto idle = static_cast<__u32>(std::min<int64_t>(flow.idle / kBeat, FlowSet::kTcpLife + 1));
+      *place = {flow.fingerprint, exit_code(flow.exit), beat - idle, static_cast<__u64>(flow.state),
+                flow.closing};
+    }
+    set.incomplete = complete ? 0 : 1;
+    complete&& list(set).empty() ? forget_flows(FlowSide::hosted, address) : write_set(address, set);
+  }
+
+ protected:
+  // Zeros if there is none.
+  virtual FlowSet read_set(FlowSide side, Ipv4 address) = 0;
+  // Of a hosted phone. It always follows a read_set of the same.
+  virtual void write_set(Ipv4 address, const FlowSet& set) = 0;
+  // The time that packets are steered by.
+  virtual __u64 flow_clock() const = 0;
+
+ private:
+  static constexpr auto kBeat =
+      std::chrono::floor<Duration>(std::chrono::nanoseconds(1 << FlowSet::kBeatShift));
+
+  std::vector<Flow> list(const FlowSet& set) const {
+    const __u32 beat = FlowSet::beat_of(flow_clock());
+    std::vector<Flow> flows;
+    const auto add = [&](std::span<const FlowSet::Entry> entries) {
+      for (const FlowSet::Entry& entry : entries) {
+        if (!entry.lives(beat)) continue;
+        flows.push_back({static_cast<uint32_t>(entry.fingerprint), exit_of(entry.exit),
+                         entry.idle(beat) * kBeat, static_cast<Flow::State>(entry.state),
+                         entry.closing != 0});
+      }
+    };
+    for (const auto& row : set.rows) add(row);
+    add(set.overflow);
+    return flows;
+  }
+};
+
+}  // namespace tidemesh::bpf

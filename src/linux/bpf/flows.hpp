@@ -1,0 +1,177 @@
+#pragma once
+
+#include "linux/bpf/outlet.hpp"
+
+// Keeps each of a phone's connections to the border where it began (docs/exits.md). The BPF programs, the
+// daemon and the simulator's kernel all compile this file. Times are in nanoseconds.
+namespace tidemesh::bpf {
+
+// An exit is kExit with the lasting 24 bits of a border's id, or 0 for none.
+inline constexpr __u32 kExit = 1 << 24;
+
+// What the daemon has decided for all phones. Zeros send everything by the default route.
+struct Steering {
+  __u32 best[2];  // the exit for a new connection: IPv6, then IPv4
+  __u32 wraps;    // 0 while there is no other exit to mistake for the right one
+};
+
+// What a packet shows of its connection.
+enum class Role : __u32 {
+  middle,
+  opening,  // SYN without ACK
+  closing,  // FIN or RST
+  query,    // a DNS question over UDP, which is a whole connection, and so is not recorded
+};
+
+// The low bits of a fingerprint. Alone, they stand for the flows of that kind that found no room.
+inline constexpr __u32 kFlowIsV4 = 1;
+inline constexpr __u32 kFlowIsTcp = 2;
+inline constexpr __u32 kFlowKinds = 4;
+inline constexpr __u32 kFingerprints = 1 << 22;
+
+// The same at every router, so the arguments are in host byte order. `peer` is the last 32 bits of the far
+// address. `ports` has the phone's port, or a ping's identifier, above the far port. Only TCP goes by the far
+// end: a call tells its peer the public address that a third host saw (RFC 4787, REQ-1).
+inline __u32 fingerprint_of(bool v6, __u8 protocol, __u32 peer, __u32 ports) {
+  const bool tcp = protocol == 6;
+  const __u64 once = scattered(tcp ? __u64{peer} << 32 | ports : (ports & 0xffff0000) | protocol);
+  const __u32 hash = scattered(once ^ once >> 32) >> 32;
+  return (hash % (kFingerprints / kFlowKinds - 1) + 1) * kFlowKinds + (tcp ? kFlowIsTcp : 0) +
+         (v6 ? 0 : kFlowIsV4);
+}
+
+// What becomes of a phone's packet for the internet, at the phone's router.
+struct Course {
+  enum Action : __u32 {
+    send,   // wrapped toward the exit; with none, unwrapped by the default route
+    guess,  // wrapped and flagged, or dropped if there is no exit. Either way the daemon gets a copy.
+    drop,
+    end,  // answer with a TCP reset, or else with "port unreachable"
+  } action;
+  __u32 exit;
+};
+
+// One phone's flows. Zeros are an empty set that is complete, which is what a missing one means.
+struct FlowSet {
+  // A beat is about a second, and their count wraps after 4.9 hours.
+  static constexpr int kBeatShift = 30;
+  static constexpr __u32 kBeats = 1 << 14;
+  static constexpr __u32 kTcpLife = 6930;  // 2 hours and 4 minutes (RFC 5382, REQ-5)
+  static constexpr __u32 kOtherLife = 168;
+  static constexpr __u32 kClosingLife = 10;
+  // A flow that has been silent here for longer may have been ended, and have begun again elsewhere.
+  static constexpr __u32 kGuessLife = 28;
+  static constexpr __u32 kRows = 3;
+  static constexpr __u32 kWays = 16;
+  // The rest of a row is for a handover, which must fit beside what the phone has opened since it came.
+  static constexpr __u32 kOpenWays = 14;
+
+  enum State : __u32 { open, waiting, ended };  // as Flow::State
+
+  // Read and written whole, since nothing locks it.
+  struct Entry {
+    __u64 fingerprint : 22;
+    __u64 exit : 25;
+    __u64 used : 14;  // a beat
+    __u64 state : 2;
+    __u64 closing : 1;
+
+    __attribute__((always_inline)) __u32 idle(__u32 beat) const { return (beat - used) % kBeats; }
+    __attribute__((always_inline)) bool lives(__u32 beat) const {
+      const __u32 life = kOtherLife + (fingerprint / kFlowIsTcp & 1) * (kTcpLife - kOtherLife);
+      return __builtin_bit_cast(__u64, *this) != 0 && idle(beat) <= life - closing * (life - kClosingLife);
+    }
+  };
+
+  static __u32 beat_of(__u64 now) { return (now >> kBeatShift) % kBeats; }
+
+  // At the phone's router.
+  __attribute__((always_inline)) Course steer(__u64 now, __u32 fingerprint, Role role,
+                                              const Steering& steering) {
+    const __u32 best = steering.best[fingerprint & kFlowIsV4];
+    const bool wraps = steering.wraps != 0;
+    if (role == Role::query) return {Course::send, wraps ? best : 0};
+    const __u32 beat = beat_of(now);
+    Entry entry{.fingerprint = fingerprint, .exit = best};
+    Entry* place = find(beat, fingerprint);
+    if (place != nullptr) {
+      if (role != Role::opening || place->state == open) entry = *place;
+    } else {
+      Entry& rest = overflow[fingerprint % kFlowKinds];
+      const bool overflowed = rest.lives(beat);
+      const bool may_be_old = incomplete != 0 || ((fingerprint & kFlowIsTcp) != 0 && !overflowed);
+      if (wraps && may_be_old && role != Role::opening) return {Course::guess, best};
+      place = room(beat, fingerprint, kOpenWays);
+      if (overflowed && (place == nullptr || role != Role::opening)) entry.exit = rest.exit;
+      if (place == nullptr) {
+        place = &rest;
+        entry.fingerprint = fingerprint % kFlowKinds;
+      }
+    }
+    if (entry.state == ended) {
+      // A sender of datagrams that takes no notice goes on by another exit.
+      if ((fingerprint & kFlowIsTcp) == 0) *place = {};
+      return {Course::end, 0};
+    }
+    if (entry.exit == 0 && entry.state == open) entry.exit = best;
+    *place = after_use(entry, beat, role);
+    if (entry.exit == 0 && entry.state == waiting) return {Course::drop, 0};
+    return {Course::send, wraps ? static_cast<__u32>(entry.exit) : 0};
+  }
+
+  // At a border, in the set of what it has let out. False if the packet is a wrong guess.
+  __attribute__((always_inline)) bool let_out(__u64 now, __u32 fingerprint, Role role, bool guess) {
+    if (role == Role::query) return true;
+    const __u32 beat = beat_of(now);
+    Entry* place = find(beat, fingerprint);
+    if (guess && (place == nullptr || place->idle(beat) > kGuessLife)) return false;
+    Entry entry{.fingerprint = fingerprint, .exit = kExit};
+    if (place != nullptr) entry = *place;
+    if (place == nullptr) place = room(beat, fingerprint, kWays);
+    if (place == nullptr) {
+      place = &overflow[fingerprint % kFlowKinds];
+      entry.fingerprint = fingerprint % kFlowKinds;
+    }
+    *place = after_use(entry, beat, role);
+    return true;
+  }
+
+  __attribute__((always_inline)) Entry* find(__u32 beat, __u32 fingerprint) {
+    Entry* row = row_of(fingerprint);
+    for (__u32 way = 0; way < kWays; ++way) {
+      // room() gives the first dead entry, so none lies before a live one of the same flow.
+      if (row[way].fingerprint == fingerprint) return row[way].lives(beat) ? &row[way] : nullptr;
+    }
+    return nullptr;
+  }
+
+  // No live flow is ever pushed out.
+  __attribute__((always_inline)) Entry* room(__u32 beat, __u32 fingerprint, __u32 ways) {
+    Entry* row = row_of(fingerprint);
+    for (__u32 way = 0; way < ways; ++way) {
+      if (!row[way].lives(beat)) return &row[way];
+    }
+    return nullptr;
+  }
+
+  Entry rows[kRows][kWays];
+  Entry overflow[kFlowKinds];  // the one exit of all the flows of a kind that found no room
+  __u64 incomplete;            // the phone may have flows that began elsewhere, and are not here
+
+ private:
+  // A product, since the kernel's verifier knows no bound for a remainder.
+  __attribute__((always_inline)) Entry* row_of(__u32 fingerprint) {
+    return rows[__u64{fingerprint % kFingerprints} * kRows / kFingerprints];
+  }
+
+  __attribute__((always_inline)) static Entry after_use(Entry entry, __u32 beat, Role role) {
+    entry.used = beat;
+    if (role != Role::middle) entry.closing = role == Role::closing && entry.fingerprint >= kFlowKinds;
+    return entry;
+  }
+};
+
+// With the kernel's own 64 bytes, it fits an allocation of 512.
+static_assert(sizeof(FlowSet) <= 448);
+
+}  // namespace tidemesh::bpf
