@@ -69,6 +69,7 @@ struct Duplicate {
 struct ControlShare {
   double steady = 0;
   double worst = 0;
+  double mean_bytes_per_s = 0;  // over both directions of every link
   LinkIndex steady_link = kNone;
   Duration steady_t{};
   std::vector<double> busiest;  // of any link, for each single second from time 0

@@ -161,6 +161,13 @@ void measure_costs(Inquiry& inquiry) {
   measure_fades(inquiry);
   measure_traffic(inquiry);
   measure_control(inquiry);
+  for (const auto& link : inquiry.record.links) {
+    for (const LinkUse& use : link) {
+      inquiry.verdict.control_share.mean_bytes_per_s +=
+          std::reduce(use.control_bytes.begin(), use.control_bytes.end(), 0.0) /
+          (2 * to_seconds(inquiry.end) * inquiry.record.links.size());
+    }
+  }
   const auto& routers = inquiry.record.resources;
   const double days = to_seconds(inquiry.end) / 86400;
   inquiry.verdict.memory_mb = spread_of(routers, &Resources::memory_mb, 1);

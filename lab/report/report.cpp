@@ -34,7 +34,7 @@ Json json_of(const std::optional<Spread>& spread) {
 }
 
 Json json_of(const Scenario& scenario, const ControlShare& share) {
-  Json json{{"steady", share.steady}, {"worst", share.worst}};
+  Json json{{"steady", share.steady}, {"worst", share.worst}, {"mean_bytes_per_s", share.mean_bytes_per_s}};
   if (share.steady_link == kNone) return json;
   const auto [a, b] = scenario.links[share.steady_link].ends;
   json["steady_link"] = {scenario.routers[a].id, scenario.routers[b].id};

@@ -125,6 +125,22 @@ TEST(Generate, CutsAtTheShareAndHealsTheLinksAskedFor) {
   EXPECT_EQ(truth.members(0).size(), 1200);
 }
 
+TEST(Generate, WiresTheUplinksToOneBorderAndAStormCutsAQuarterOfTheWires) {
+  const Scenario scenario = generate({.workload = "storm", .routers = 400, .phones = 400, .wired = true});
+  ASSERT_EQ(scenario.routers.size(), 401);
+  EXPECT_EQ(std::ranges::count(scenario.routers, true, &RouterSpec::uplink), 1);
+  Truth truth(scenario);
+  const auto wires_up = [&] {
+    return std::ranges::count_if(truth.edges(400),
+                                 [&](const Truth::Edge& edge) { return truth.link(edge.link).up; });
+  };
+  EXPECT_TRUE(truth.has_provider(400));
+  EXPECT_EQ(wires_up(), 8);
+  truth.advance(scenario.length);
+  EXPECT_EQ(wires_up(), 6);
+  EXPECT_EQ(std::ranges::count(scenario.steps, 400, &Step::to), 0);
+}
+
 Scenario imported(const std::string& name, const std::string& json) {
   const auto path = std::filesystem::path(testing::TempDir()) / (name + std::to_string(getpid()));
   std::ofstream(path) << json;
