@@ -95,11 +95,14 @@ void measure_calls(Inquiry& inquiry) {
 }
 
 // The longest silence that the listener hears, from the phone's leaving until a second after it associates. A
-// call that was silent already, or whose phone crosses a split, is left out.
+// call that was silent already, or is parted from its uplink, is left out.
 void measure_call_gaps(Inquiry& inquiry, const Series& series) {
+  constexpr double kLeastPps = 10;  // or its own pauses would be the gaps
+  if (series.probes.size() < kLeastPps * to_seconds(series.probes.back().sent - series.probes.front().sent))
+    return;
   std::vector<Delivery> heard;
   for (const Probe& probe : series.probes) {
-    if (probe.arrived != kLost) heard.push_back({probe.arrived});
+    if (probe.arrived != kLost) heard.push_back({probe.arrived, series.upstream ? probe.to : probe.from});
   }
   std::ranges::sort(heard, {}, &Delivery::t);
   Service& service = inquiry.verdict.service;
@@ -111,7 +114,8 @@ void measure_call_gaps(Inquiry& inquiry, const Series& series) {
     const auto next = std::ranges::upper_bound(heard, before.end, {}, &Delivery::t);
     if (!stay.roamed || next == heard.begin() || std::prev(next)->t + kWatched < before.end ||
         stay.begin + kWatched > end ||
-        !inquiry.timeline.together(before.router, stay.router, before.end, stay.begin))
+        !inquiry.timeline.together(std::prev(next)->router, stay.router, before.end,
+                                   stay.begin + kReachLimit))
       continue;
     (series.upstream ? service.call_gap_up : service.call_gap_down)
         .add(stall({std::prev(next)->t, stay.begin}, {}, heard, end));
