@@ -60,12 +60,30 @@ A recalled claim changes rank when its running record comes. So at a merge, two 
 A promotion has always done the same. The `lease` event now says whether a claim is recalled, so the lab takes that for news too.
 
 A file with no deadlines, as 0.3.0 wrote, gets them by the present clock. So a dead lease from one runs for up to a lease length, and loses to running ones.
-If the whole district loses power in that time, both are recalled, and the generation decides. Four tests of the old rank after a blackout went.
 
 ## A loser that comes back
 
-The second reader found a step back from 0.4.0. A recalled claim that loses to a running one stays in the tables, since only its phone's router revokes a loser, and its phone is gone. After a blackout both are recalled, and
-generations decide. Those are in the wrong order if the dead claim is from another era: a backup from before every disk was lost, or a file of 0.3.0. `UpgradeExpectedToFail.*` has five such histories.
+The second reader found a step back from 0.4.0. A recalled claim that loses to a running one stays in the tables, since only its phone's router revokes a loser, and its phone is gone. After a blackout both were recalled, and
+generations decided. Those are in the wrong order if the dead claim is from another era: a backup from before every disk was lost, or a file of 0.3.0. `UpgradeAndBlackout.*` has five such histories.
 
-Unlike the limits, these can be told apart, because routers saw the claim lose. The likely rule is that a fragment of ten revokes a recalled claim which a running firm one has beaten for longer than a merge takes.
-It is untried, and needs the model: the beaten claim's own running record may still be beyond a cut.
+**Rule.** There is a third rank, *doubted*, below recalled. A router that sees a claim lose only for being recalled saves it as doubted, with the winner. A claim from a file with no deadlines starts so.
+The running record supersedes a doubted copy like any other, so nothing is ended, and no quorum or wait is needed. The mark is not flooded until a disk is read.
+
+| Part | What it is for |
+|---|---|
+| Saving the outcome | The four histories in which routers saw the claim lose. Without it, the model finds a blackout that changes a winner. |
+| Doubting 0.3.0's files | The fifth, in which the backup is restored during the blackout. With a later file that one is [a limit](limits-of-leases.md). |
+| Saving the running record over a doubted one | A true winner whose recalled copy came first would otherwise lose at the next blackout. |
+
+These lost by reasoning, and were not built.
+
+| Option | Why |
+|---|---|
+| A fragment of ten revokes the beaten claim | Its running record may be beyond a cut, and would then be ended though it wins. It needs a ballot and a timer, and does nothing in a small district. |
+| The winner takes a higher generation | That is a claim with no request, and it would beat the rival's running record too. |
+| Mark the loser by an era that no clock has, as 0.4.0 did for old files | It needs no new field, but throws the deadline away, so a disk that was off for hours would bring the claim back. |
+| Rank recalled claims by when they were last saved | Two running rivals would then be ordered by chance after a blackout. |
+
+**Wrong guess.** That it took a backup or an old file. The model had no recalled claims at all. With them, it showed the same reversal after one split and one restart, between two tentative leases.
+
+**Cost.** Every router writes two entries for each such conflict, and again when the winner renews.

@@ -27,8 +27,22 @@ The guards had also kept a renewal that waited in a stalled router from undoing 
 | It ends them whatever their stamp | By reasoning, a phone that crosses two cuts could lose a later lease. |
 | Stamp the decline with the present time | By reasoning, it would then end a new tentative lease with another nonce from the same tick. |
 
-**Still so.** A decline or revocation supersedes an earlier record of its phone with another nonce that it outlasts by 30 s. A router that starts alone, with a clock that lags, can give that phone the same address again with an earlier stamp.
-The ending then takes that lease at the merge. It is an address that the phone has declined or lost (`EarlierDeclineExpectedToFail.*`, for a decline).
+## An ending that took a later lease
+
+A record superseded one of its phone's with another nonce if its stamp was higher and it lasted 30 s longer. A router that starts alone has a clock that lags, so the lease that it gave after a DECLINE had the lower stamp.
+It was also the shorter, so the decline of an hour's lease ended it at the merge.
+
+**Rule.** Lasting longer was meant to show which record is later in real time, and does so only between leases of one length. A claim now carries its length, so its lifetime gives the time of its grant, and that must be 30 s later too.
+It covers revocations and live records alike. Without the length, the model loses an acknowledged lease (`without_dated_grant`).
+
+**Cost.** Two bytes in a disk entry, and 21 bits in a message at each change of length. A firm lease of the usual length takes no more memory, and any other record 12 bytes.
+
+| Option | Why it lost, by reasoning |
+|---|---|
+| An ending ends only its own nonce | The claims that its lease had superseded would stand at a router that hears the ending first. |
+| Only its own renewals and endings supersede a tentative record | Three lines, but a later firm lease is still lost if `lease_s` was lowered (`SparesALaterFirmLeaseThatIsShorter`). |
+| A raised generation for a lease from a disk, as in 0.4.0 | It misses a lone router that has renewed that lease since. |
+| A nonce drawn in a small fragment is never superseded | Ten routers can lag together, and each DISCOVER there would leave a record for an hour. |
 
 ## A fuller pool shows an old waste
 

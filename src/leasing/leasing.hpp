@@ -76,6 +76,7 @@ class Leasing final : ownership::Environment {
   void witness(const Claim& record, Ticket ticket) override;
   void save_loan(const Claim& loan) override;
   void forget_loan(const Claim& loan) override { helpers_.store.forget_loan(loan); }
+  void note(const Claim& record) override { helpers_.store.note_soon(record); }
   void remember_router(uint32_t hardware) override { ring_.remember(hardware, context_.now); }
   void on_former_owner(uint32_t hardware) override;
   void publish(const Claim& record) override { table_.publish(record); }

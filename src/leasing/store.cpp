@@ -117,12 +117,7 @@ void Store::load(Bytes file) {
     record.state = kStates[state % kStates.size()];
     const Seconds written(in.u32());
     const Seconds until(in.u32());
-    // Older files end their entries sooner.
-    if (!in.empty()) record.nonce = in.u8();
-    if (!in.empty()) record.nonce |= in.u8() << 8;
-    if (record.ended()) record.ended_at = in.empty() ? record.renewed : in.u32();
-    if (!in.empty()) record.deadline = {static_cast<table::Era>(in.number(table::kEraBits / 8)), in.u32()};
-    if (record.deadline.era > table::kLastEra) record.deadline = {};
+    read_later_fields(in, record);
     if (!in.ok() || !table::well_formed(record, context_.settings.pool)) {
       context_.count("disk_entries_ignored");
       continue;
@@ -144,6 +139,21 @@ void Store::load(Bytes file) {
   }
 }
 
+// Older files end their entries sooner.
+void Store::read_later_fields(Reader& in, Claim& record) const {
+  if (!in.empty()) record.nonce = in.u8();
+  if (!in.empty()) record.nonce |= in.u8() << 8;
+  if (record.ended()) record.ended_at = in.empty() ? record.renewed : in.u32();
+  if (record.state == Claim::State::lent) return;
+  if (!in.empty()) record.deadline = {static_cast<table::Era>(in.number(table::kEraBits / 8)), in.u32()};
+  if (record.deadline.era > table::kLastEra) record.deadline = {};
+  const Settings& settings = context_.settings;
+  record.length = record.state == Claim::State::tentative ? settings.tentative_lease() : settings.lease;
+  if (!in.empty()) record.length = Claim::Length(in.varint());
+  // Nothing can date a lease with no deadline, and every file that has them is later.
+  record.doubted = !record.ended() && (!record.recalled() || (!in.empty() && in.u8() != 0));
+}
+
 void Store::encode(Writer& file, const Claim& record) const {
   Writer entry;
   entry.u32(record.address.value).u32(record.generation).u32(record.renewed).put(record.phone.bytes);
@@ -155,7 +165,8 @@ void Store::encode(Writer& file, const Claim& record) const {
   if (record.ended()) entry.u32(record.ended_at);
   if (record.state != Claim::State::lent) {
     const table::Reading deadline = record.recalled() ? record.deadline : clock_.reading_at(record.until);
-    entry.number(deadline.era, table::kEraBits / 8).u32(deadline.stamp);
+    entry.number(deadline.era, table::kEraBits / 8).u32(deadline.stamp).varint(record.length.count());
+    if (record.doubted) entry.u8(1);
   }
   store::write_entry(file, entry.bytes());
 }
@@ -269,6 +280,14 @@ void Store::note_ending(const Claim& ending) {
     }
   }
   for (const Claim& record : ended) note(record);
+}
+
+void Store::lift_doubt(const Claim& record) {
+  const auto kept = kept_.find(record.name());
+  if (kept == kept_.end() || !kept->second.doubted || !record.running()) return;
+  // Of two entries of one renewal, the doubted one stands when they are read.
+  must_replace_ |= record.renewed == kept->second.renewed;
+  if (add_note(record)) write_within(kAtOnce);
 }
 
 void Store::note_soon(const Claim& record) {

@@ -47,6 +47,8 @@ class Store {
   void note_soon(const Claim& record);
   // Only if it ends something that is kept.
   void note_ending(const Claim& ending);
+  // Only if it is a running record of a claim that is kept as doubted.
+  void lift_doubt(const Claim& record);
   void forget_loan(Claim loan);
   void set_ring(std::span<const uint32_t> routers, uint32_t agreed_size,
                 ownership::Ring::Absences absences = {});
@@ -65,6 +67,7 @@ class Store {
 
  private:
   void load(Bytes file);
+  void read_later_fields(Reader& in, Claim& record) const;
   void keep(const Claim& record);
   // As it must be written, so that it lasts as long as what is kept under its name.
   Claim covering(Claim record) const;

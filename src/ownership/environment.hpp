@@ -31,6 +31,8 @@ enum class Safeguard : uint8_t {
   dated_answer,     // a confirmation that has aged is asked for again
   owner_first,      // a stand-in is asked only once the route to the owner has had time to come
   absent_last,      // absent routers' addresses go last, and only after minutes
+  saved_outcome,    // a recalled claim that has lost to a running one is saved as doubted
+  dated_grant,      // a claim says how long its lease is, and so when it was granted
 };
 
 // All that the ownership rules know of their router, and all that they do to it. The router and the model
@@ -74,6 +76,8 @@ class Environment {
   // The first is answered by Steward::on_saved.
   virtual void save_loan(const Claim& loan) = 0;
   virtual void forget_loan(const Claim& loan) = 0;
+  // Saves a record in a moment, though nothing waits for that.
+  virtual void note(const Claim& record) = 0;
   virtual void remember_router(uint32_t hardware) = 0;
   virtual void on_former_owner(uint32_t hardware) = 0;  // of this router's arc, if the router is new
   virtual void publish(const Claim& record) = 0;

@@ -322,6 +322,7 @@ void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const St
   const bool firm = renews_firm(env, request, standing) ||
                     (exchange.confirmation.by_ten(env) && !env.merging() && !on_trust && !unproven);
   record.state = firm ? Claim::State::firm : Claim::State::tentative;
+  if (env.keeps(Safeguard::dated_grant)) record.length = length(env, firm);
   record.until = table::until_for(env.now(), length(env, firm) + exchange.saving_took);
   if (loan) unsaved_[exchange.ticket] = exchange.borrower.spend();
   exchange.borrower.give_back(env);
@@ -380,7 +381,8 @@ void Granter::end_claims(Environment& env, Mac phone, Ipv4 address, Claim::State
     }
     record.state = how;
     record.ended_at = env.stamp();
-    record.until = std::max(record.until, env.now() + at_least);
+    record.doubted = false;
+    record.extend_to(env.now() + at_least);
     // A quarantine begins now, however long the lease has lain on a disk.
     if (how == Claim::State::declined) record.deadline = {};
     env.publish(record);

@@ -1,6 +1,34 @@
 #include "ownership/ownership.hpp"
 
 namespace tidemesh::ownership {
+namespace {
+
+// After a blackout every claim is recalled, so one that leads only because it is running would fall behind.
+// The loser is not ended, since its own running record may be beyond a cut. The winner is saved too, or a
+// router that starts alone would know only the loser.
+void save_outcomes(Environment& env, Ipv4 address) {
+  const table::ClaimList records = env.claims_at(address);
+  for (const Claim& loser : records) {
+    if (!loser.recalled() || !loser.live(env.now())) continue;
+    for (const Claim& winner : records) {
+      if (winner.phone == loser.phone || !winner.live(env.now()) || !outranks(winner, loser)) continue;
+      Claim recalled = winner;
+      recalled.deadline = loser.deadline;
+      if (outranks(recalled, loser)) continue;
+      Claim doubted = loser;
+      doubted.doubted = true;
+      env.note(winner);
+      env.note(doubted);
+    }
+  }
+}
+
+}  // namespace
+
+void Ownership::on_claim_merged(Environment& env, const Claim& record) {
+  if (env.keeps(Safeguard::saved_outcome)) save_outcomes(env, record.address);
+  steward.on_claim_merged(env, record);
+}
 
 void Ownership::on_disk_read(Environment& env, std::span<const Claim> disk) {
   for (const Claim& record : disk) {

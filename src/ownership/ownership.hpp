@@ -13,7 +13,7 @@ struct Ownership {
 
   void on_disk_read(Environment& env, std::span<const Claim> disk);
   void on_ready(Environment& env);
-  void on_claim_merged(Environment& env, const Claim& record) { steward.on_claim_merged(env, record); }
+  void on_claim_merged(Environment& env, const Claim& record);
   void on_message(Environment& env, RouterId from, const Message& message);
   void on_timeout(Environment& env, std::optional<Mac> phone);
 

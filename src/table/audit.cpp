@@ -12,7 +12,8 @@ constexpr size_t kMaxExpected = 4096;
 constexpr Duration kSuspectWait = 2s;
 
 uint64_t hash(const Claim& record) {
-  const uint64_t kind = static_cast<uint8_t>(record.state) << 1 | (record.recalled() ? 1 : 0);
+  const uint64_t kind =
+      static_cast<uint8_t>(record.state) << 2 | (record.doubted ? 2 : 0) | (record.recalled() ? 1 : 0);
   return mix(mix(mix(record.phone.number() << 16 | record.nonce << 4 | kind) + record.address.value) +
              (uint64_t{record.generation} << 32 | record.renewed));
 }

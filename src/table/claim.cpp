@@ -16,8 +16,14 @@ void keep_better(std::optional<Claim>& best, const Claim& claim) {
 
 }  // namespace
 
+void Claim::extend_to(Time time) {
+  if (time <= until) return;
+  length = std::min(length + std::chrono::floor<Length>(time - until), Length((1 << kLengthBits) - 1));
+  until = time;
+}
+
 void Claim::outlast(const Claim& other) {
-  until = std::max(until, other.until);
+  extend_to(other.until);
   deadline = deadline.era == other.deadline.era
                  ? Reading{deadline.era, std::max(deadline.stamp, other.deadline.stamp)}
                  : Reading{};
@@ -31,12 +37,13 @@ Claim dated(Claim record, const Clock& clock) {
 
 bool well_formed(const Claim& record, const Pool& pool) {
   return pool.leasable(record.address) && plausible(record.renewed) && record.generation <= record.renewed &&
-         record.nonce < 1 << Claim::kNonceBits;
+         record.nonce < 1 << Claim::kNonceBits && record.length.count() < 1 << Claim::kLengthBits;
 }
 
 std::strong_ordering compare_records(const Claim& a, const Claim& b) {
   const auto order = [](const Claim& c) {
-    return std::tuple(c.renewed, c.state, c.ended_at, !c.recalled(), c.deadline.era, c.deadline.stamp);
+    return std::tuple(c.renewed, c.state, c.ended_at, c.running(), c.doubted, c.deadline.era,
+                      c.deadline.stamp);
   };
   return order(a) <=> order(b);
 }
@@ -58,9 +65,11 @@ bool supersedes(const Claim& later, const Claim& earlier) {
   if (later.recalled() &&
       (later.deadline.era != earlier.deadline.era || later.deadline.stamp < earlier.deadline.stamp))
     return false;
-  // A phone that reconnects by DISCOVER would otherwise leave a record behind each time.
-  if (later.nonce != earlier.nonce) return !earlier.ended() && later.until >= earlier.until + kClearlyLater;
-  return !earlier.ended() && later.until >= earlier.until;
+  if (earlier.ended()) return false;
+  if (later.nonce == earlier.nonce) return later.until >= earlier.until;
+  // A phone that reconnects by DISCOVER would otherwise leave a record behind each time. A lower stamp does
+  // not show which one it left, since that router's clock may lag.
+  return later.until >= earlier.until + kClearlyLater && later.granted() >= earlier.granted() + kClearlyLater;
 }
 
 bool covers(const ClaimList& records, const Claim& record) {
@@ -70,8 +79,8 @@ bool covers(const ClaimList& records, const Claim& record) {
 
 bool outranks(const Claim& a, const Claim& b) {
   // The last two terms only pick the latest among one phone's records.
-  return std::tuple(a.firm(), !a.recalled(), a.generation, b.phone, a.renewed, a.nonce) >
-         std::tuple(b.firm(), !b.recalled(), b.generation, a.phone, b.renewed, b.nonce);
+  return std::tuple(a.firm(), a.running(), !a.doubted, a.generation, b.phone, a.renewed, a.nonce) >
+         std::tuple(b.firm(), b.running(), !b.doubted, b.generation, a.phone, b.renewed, b.nonce);
 }
 
 std::optional<Claim> winner(const ClaimList& records, Time now) {

@@ -20,6 +20,9 @@ struct Claim {
   // `lent` marks a steward's loan on its own disk, and never enters the table.
   enum class State : uint8_t { tentative, firm, declined, revoked, lent };
   static constexpr int kNonceBits = 12;
+  static constexpr int kLengthBits = 20;
+  static_assert(kLongestLease.count() < 1 << kLengthBits);
+  using Length = std::chrono::duration<uint32_t>;
 
   Time until;  // when the record is freed; a lease ends kRest before
   Ipv4 address;
@@ -33,14 +36,23 @@ struct Claim {
   // Only a record that comes from a disk has one. Time stood still there, so its `until` may be far too late.
   // This is the true one, by the clock that saved it.
   Reading deadline;
+  // Of the lease, which says how long before `until` it was granted.
+  Length length{};
+  // It is recalled, and was seen to lose to a running claim or is from a file with no deadlines.
+  bool doubted = false;
 
   bool operator==(const Claim&) const = default;
   bool firm() const { return state == State::firm; }
   bool ended() const { return state > State::firm; }
   // Only a disk vouches for it, so it may have run out long ago.
   bool recalled() const { return deadline.era != 0; }
+  bool running() const { return !recalled() && !doubted; }
   Time lapses() const { return until - kRest; }
+  // Unlike stamps, this follows real time on both sides of a split.
+  Time granted() const { return lapses() - kMargin - length; }
   bool live(Time now) const { return !ended() && now < lapses(); }
+  // Makes it last at least so long. It seems granted no later for that.
+  void extend_to(Time time);
   // Makes it last as long as the other too.
   void outlast(const Claim& other);
   using Name = std::tuple<Ipv4, Mac, Stamp, uint16_t>;
@@ -70,7 +82,7 @@ bool supersedes(const Claim& later, const Claim& earlier);
 // Whether that record, a copy of it or a later one is among them.
 bool covers(const ClaimList& records, const Claim& record);
 
-// The winner rule for live claims on one address: firm, then not recalled, then the higher
+// The winner rule for live claims on one address: firm, then running, then not doubted, then the higher
 // generation, then the lower MAC address.
 bool outranks(const Claim& a, const Claim& b);
 

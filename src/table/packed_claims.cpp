@@ -14,7 +14,7 @@ PackedClaims::PackedClaims(const Pool& pool, Time now)
     : first_(pool.at(0)),
       slots_(pool.size()),
       endings_(pool.size()),
-      deadlines_(pool.size()),
+      riders_(pool.size()),
       chains_(std::bit_ceil(pool.size() / kAddressesPerChain)),
       earliest_(now),
       swept_(now) {}
@@ -28,7 +28,7 @@ PackedClaims::Slot PackedClaims::pack(const Logged& record) {
           .next = 0,
           .state = static_cast<uint64_t>(claim.state),
           .tag = record.seq,
-          .has_deadline = 0,
+          .has_rider = 0,
           .renewed = claim.renewed,
           .held = claim.renewed - claim.generation,
           .nonce = claim.nonce};
@@ -44,14 +44,20 @@ Logged PackedClaims::unpack(uint32_t index, const Slot& slot, Stamp ended_at) co
                 .ended_at = ended_at,
                 .phone = Mac::of(slot.phone),
                 .state = static_cast<Claim::State>(slot.state),
-                .nonce = static_cast<uint16_t>(slot.nonce)},
+                .nonce = static_cast<uint16_t>(slot.nonce),
+                .length = usual_length_},
       .log = {static_cast<Anchor>(slot.origin), static_cast<Lane>(slot.lane)}};
 }
 
 Logged PackedClaims::unpack(uint32_t index, const Slot& slot) const {
   Logged record = unpack(index, slot, 0);
   if (record.claim.ended()) record.claim.ended_at = *endings_.find(index);
-  if (slot.has_deadline) record.claim.deadline = *deadlines_.find(index);
+  if (slot.has_rider) {
+    const Rider& rider = *riders_.find(index);
+    record.claim.deadline = rider.deadline;
+    record.claim.length = Claim::Length(rider.length);
+    record.claim.doubted = rider.doubted;
+  }
   return record;
 }
 
@@ -77,6 +83,8 @@ bool PackedClaims::put(const Logged& record) {
   const Stamp ended_at = claim.ended() ? claim.ended_at : 0;
   Claim unpacked = unpack(index, packed, ended_at).claim;
   unpacked.deadline = claim.deadline;
+  unpacked.length = claim.length;
+  unpacked.doubted = claim.doubted;
   if (index == 0 || claim.until < swept_ || unpacked != claim) return false;
 
   const Slot* before = slots_.find(index);
@@ -91,20 +99,23 @@ bool PackedClaims::put(const Logged& record) {
   } else if (before != nullptr && static_cast<Claim::State>(before->state) > Claim::State::firm) {
     endings_.erase(index);
   }
-  packed.has_deadline = before != nullptr && before->has_deadline;
+  packed.has_rider = before != nullptr && before->has_rider;
   slots_[index] = packed;
-  set_deadline(index, claim.deadline);
+  set_rider(index, claim);
   return true;
 }
 
-void PackedClaims::set_deadline(uint32_t index, Reading deadline) {
+void PackedClaims::set_rider(uint32_t index, const Claim& claim) {
+  const bool ordinary = claim.firm() && claim.running() && claim.length > 0s;
+  if (ordinary && usual_length_ == 0s) usual_length_ = claim.length;
+  const bool needed = !ordinary || claim.length != usual_length_;
   Slot& slot = *slots_.find(index);
-  if (deadline.era != 0) {
-    deadlines_[index] = deadline;
-  } else if (slot.has_deadline) {
-    deadlines_.erase(index);
+  if (needed) {
+    riders_[index] = {claim.deadline, claim.length.count(), claim.doubted};
+  } else if (slot.has_rider) {
+    riders_.erase(index);
   }
-  slot.has_deadline = deadline.era != 0;
+  slot.has_rider = needed;
 }
 
 void PackedClaims::unchain(uint32_t index, const Slot& slot) {
@@ -125,7 +136,7 @@ void PackedClaims::set_life(uint32_t index, Time until) {
 
 void PackedClaims::erase(uint32_t index) {
   unchain(index, *slots_.find(index));
-  set_deadline(index, {});
+  if (slots_.find(index)->has_rider) riders_.erase(index);
   slots_.erase(index);
   endings_.erase(index);
 }

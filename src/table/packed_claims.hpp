@@ -56,7 +56,7 @@ class PackedClaims {
     uint64_t next : 20;  // the next address in its phone's chain; the pool's first is nobody's, and ends it
     uint64_t state : 3;
     uint64_t tag : kTagBits;
-    uint64_t has_deadline : 1;
+    uint64_t has_rider : 1;
 
     uint64_t renewed : 32;
     uint64_t held : 20;  // ticks from the generation to the renewal
@@ -64,18 +64,26 @@ class PackedClaims {
   };
   static_assert(sizeof(Slot) == 24 && kMaxAnchors <= 1 << 14 && Pool::kMaxSize <= 1 << 20);
 
+  // For what few records have.
+  struct Rider {
+    Reading deadline;
+    uint32_t length : Claim::kLengthBits = 0;
+    uint32_t doubted : 1 = 0;
+  };
+
   static Slot pack(const Logged& record);
   Logged unpack(uint32_t index, const Slot& slot, Stamp ended_at) const;
   Logged unpack(uint32_t index, const Slot& slot) const;
   size_t chain_of(uint64_t phone) const { return mix(phone) & (chains_.size() - 1); }
   size_t chain_of(Mac phone) const { return chain_of(phone.number()); }
-  void set_deadline(uint32_t index, Reading deadline);
+  void set_rider(uint32_t index, const Claim& claim);
   void unchain(uint32_t index, const Slot& slot);
 
   Ipv4 first_;
   SparseArray<Slot> slots_;
   SparseArray<Stamp> endings_;  // Claim::ended_at
-  SparseArray<Reading> deadlines_;
+  SparseArray<Rider> riders_;
+  Claim::Length usual_length_{};  // that of the first firm lease; any other needs a rider
   std::vector<uint32_t> chains_;  // by a hash of the phone
   Time earliest_;                 // that a record here is spent
   Time swept_;

@@ -9,15 +9,17 @@ constexpr int kLaneBits = 2;
 constexpr int kMacBits = 48;
 constexpr int kSumBits = 32;
 
-constexpr int kFlagBits = 5;
+constexpr int kFlagBits = 6;
 constexpr uint8_t kStateMask = 0x03;
 constexpr uint8_t kRenewed = 0x04;
 constexpr uint8_t kBrief = 0x08;
 constexpr uint8_t kHasDeadline = 0x10;
+constexpr uint8_t kDoubted = 0x20;
 static_assert(static_cast<uint8_t>(Claim::State::revoked) == kStateMask);
 
 uint8_t flags_of(const Claim& claim, const Claims* shared) {
-  const uint8_t flags = static_cast<uint8_t>(claim.state) | (claim.recalled() ? kHasDeadline : 0);
+  const uint8_t flags = static_cast<uint8_t>(claim.state) | (claim.recalled() ? kHasDeadline : 0) |
+                        (claim.doubted ? kDoubted : 0);
   const auto youngest = shared != nullptr ? shared->youngest(claim.address) : std::nullopt;
   if (youngest && youngest->same_claim(claim)) return flags | kBrief;
   return flags | (claim.renewed != claim.generation ? kRenewed : 0);
@@ -91,11 +93,26 @@ Stamp RunReader::checked(Stamp stamp) {
   return stamp;
 }
 
+// Nearly every claim is like the one before, which takes one bit to say.
+void RunWriter::write_kind(uint8_t flags, Claim::Length length) {
+  const bool other_length = std::exchange(forecast_.length, length) != length;
+  if (std::exchange(forecast_.flags, flags) == flags && !other_length) return bits_.put(0, 1);
+  bits_.put(1 << kFlagBits | flags, 1 + kFlagBits);
+  bits_.put(other_length ? 1 : 0, 1);
+  if (other_length) bits_.put(length.count(), Claim::kLengthBits);
+}
+
+void RunReader::read_kind() {
+  if (!bits_.bit()) return;
+  forecast_.flags = bits_.take(kFlagBits);
+  if ((forecast_.flags & (kDoubted | kHasDeadline)) == kDoubted) bits_.fail();
+  if (bits_.bit()) forecast_.length = Claim::Length(bits_.take(Claim::kLengthBits));
+}
+
 void RunWriter::write_claim(const Claim& claim, const Claims* shared) {
   write_sighting(claim.address, claim.renewed);
   const uint8_t flags = flags_of(claim, shared);
-  const bool changed = std::exchange(forecast_.flags, flags) != flags;
-  bits_.put(changed ? 1 << kFlagBits | flags : 0, changed ? 1 + kFlagBits : 1);
+  write_kind(flags, claim.length);
   // Rounding up means that travel can lengthen a lifetime but never shorten it.
   const uint32_t left = std::chrono::ceil<Ticks>(std::max(claim.until, codec_->now_) - codec_->now_).count();
   const uint32_t term = codec_->reading_ + left - claim.renewed;
@@ -124,7 +141,7 @@ Reading RunReader::read_deadline(Stamp renewed) {
 }
 
 Claim RunReader::read_claim(const Run::Record& sighting) {
-  if (bits_.bit()) forecast_.flags = bits_.take(kFlagBits);
+  read_kind();
   const uint8_t flags = forecast_.flags;
   forecast_.term += unzigzag(bits_.number(forecast_.term_change));
   // Less than any hop takes. The table rounds up, which would add a tick to a record that is passed on at
@@ -134,7 +151,9 @@ Claim RunReader::read_claim(const Run::Record& sighting) {
               .address = sighting.address,
               .generation = sighting.version,
               .renewed = sighting.version,
-              .state = static_cast<Claim::State>(flags & kStateMask)};
+              .state = static_cast<Claim::State>(flags & kStateMask),
+              .length = forecast_.length,
+              .doubted = (flags & kDoubted) != 0};
   if ((flags & kBrief) == 0) {
     claim.phone = Mac::of(bits_.take(kMacBits));
     claim.nonce = bits_.take(Claim::kNonceBits);

@@ -12,6 +12,7 @@ struct Forecast {
   Stamp stamp = 0;            // of the last record of this run, or 0 before the first
   Era era = 0;                // of the last deadline
   uint32_t true_term = term;  // from the renewal to that deadline
+  Claim::Length length = 1h;
   Lane lane = kGrants;
   uint8_t flags = static_cast<uint8_t>(Claim::State::firm);
 
@@ -48,6 +49,7 @@ class RunWriter {
  private:
   void write_name(Anchor origin, Lane lane);
   void write_stretch(const Run& run, std::span<const Run::Record> records, Mark to, Options options);
+  void write_kind(uint8_t flags, Claim::Length length);
   void write_deadline(const Claim& claim);
   void write_sighting(Ipv4 address, Stamp stamp);
 
@@ -78,6 +80,7 @@ class RunReader {
   bool read_records(Run& run, uint32_t count, bool skips, bool tags, const Claims* shared);
   Run::Record read_sighting();
   Claim read_claim(const Run::Record& sighting);
+  void read_kind();
   Reading read_deadline(Stamp renewed);
   Stamp checked(Stamp stamp);
 

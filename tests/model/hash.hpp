@@ -25,7 +25,10 @@ class Hash {
   void add(RouterId id) { word(id.value); }
   void add(Time time) { word(time.time_since_epoch().count()); }
   void add(Duration span) { word(span.count()); }
-  void add(const table::Claim& c) { add(std::tuple(c.name(), c.until, c.renewed, c.ended_at, c.state)); }
+  void add(const table::Claim& c) {
+    add(std::tuple(c.name(), c.until, c.renewed, c.ended_at, c.state, c.deadline.era, c.deadline.stamp,
+                   c.length.count(), c.doubted));
+  }
 
   template <typename T>
   void add(const T& value) {

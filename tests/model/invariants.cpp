@@ -16,6 +16,20 @@ std::optional<Mac> winner_at(const Router& router, Ipv4 address, Time now) {
   return winner ? std::optional(winner->phone) : std::nullopt;
 }
 
+std::optional<Mac> winner_after_a_blackout(const World& world, Ipv4 address) {
+  table::ClaimList saved;
+  for (const auto& router : world.routers) {
+    for (const Claim& record : router->disk) {
+      if (record.address == address && record.state != Claim::State::lent) saved.push_back(recalled(record));
+    }
+  }
+  Router first_up({});
+  std::ranges::copy_if(saved, std::back_inserter(first_up.table), [&](const Claim& record) {
+    return std::ranges::none_of(saved, [&](const Claim& other) { return supersedes(other, record); });
+  });
+  return winner_at(first_up, address, world.now);
+}
+
 const char* fault_in_table(const World& world, const Router& router, Ipv4 address) {
   table::ClaimList records = records_at(router, address);
   const auto winner = table::winner(records, world.now);
@@ -96,6 +110,9 @@ const char* fault_in(const World& world) {
           winner_at(*router, address, world.now) != winner_at(*world.routers[0], address, world.now))
         return "3: routers that have heard everything name different winners";
     }
+    const auto winner = winner_at(*world.routers[0], address, world.now);
+    if (agreed && winner && !world.history.disk_lost && winner != winner_after_a_blackout(world, address))
+      return "11: a blackout would change the winner";
   }
   for (Index phone = 0; phone < kPhones; ++phone) {
     if (const char* fault = world.phones[phone].lease ? fault_in_lease(world, phone, agreed) : nullptr)

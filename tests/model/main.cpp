@@ -16,7 +16,8 @@ const std::map<std::string, Safeguard> kSafeguards{
     {"consultation", Safeguard::consultation},       {"fresh_nonce", Safeguard::fresh_nonce},
     {"generation_zero", Safeguard::generation_zero}, {"last_look", Safeguard::last_look},
     {"absent_last", Safeguard::absent_last},         {"given_back", Safeguard::given_back},
-    {"dated_answer", Safeguard::dated_answer}};
+    {"dated_answer", Safeguard::dated_answer},       {"saved_outcome", Safeguard::saved_outcome},
+    {"dated_grant", Safeguard::dated_grant}};
 
 int run(int count, char** arguments) {
   CLI::App app{"Search every state of the ownership rules within a budget. Exits 1 at a fault."};
@@ -45,9 +46,12 @@ int run(int count, char** arguments) {
   app.add_flag("--late", bounds.late, "That lease has a second left");
   app.add_flag("--newcomer", bounds.newcomer, "One router has yet to start");
   app.add_flag("--apart", bounds.apart, "One router starts cut off");
+  app.add_flag("--stranded", bounds.stranded, "It has granted a lease since")->needs("--apart");
+  app.add_flag("--rebooted", bounds.rebooted, "It has then lost power for a while")->needs("--apart");
   app.add_flag("--roomy", bounds.roomy, "The pool counts as large");
   app.add_flag("--crowded", bounds.crowded, "The pool counts as tight, though not small")
       ->excludes("--roomy");
+  app.add_flag("--unlisted", bounds.unlisted, "New leases start as tentative")->excludes("--roomy");
   app.add_flag("--unguarded", bounds.unguarded, "A late ending is taken though a claim has come since");
   app.add_option_function<std::string>(
          "--without", [&](const std::string& name) { bounds.without = kSafeguards.at(name); },

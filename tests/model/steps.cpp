@@ -89,6 +89,7 @@ void start(World& world, const Bounds& bounds, Index index, Disk disk, std::opti
     for (Claim record : before->disk) {
       // An old disk has only what came before the search began.
       if (disk == Disk::old && record.renewed > 1h / table::Ticks(1)) continue;
+      record = recalled(record);
       record.until += world.now - before->stopped;
       router.disk.push_back(record);
     }
@@ -351,6 +352,17 @@ World first_world(const Bounds& bounds) {
   if (bounds.apart) world.cut_off = 0;
   world.history.split = bounds.apart;
   settle(world, bounds);
+  if (bounds.stranded) {
+    pass(world, bounds, kWait);
+    request(world, bounds, 0, 0, Kind::commit, std::nullopt);
+    settle(world, bounds);
+  }
+  if (bounds.rebooted) {
+    crash(world, bounds, 0);
+    pass(world, bounds, kWait);
+    start(world, bounds, 0, Disk::kept, std::nullopt);
+    settle(world, bounds);
+  }
   pass(world, bounds, bounds.late ? 1h - 1s : 3s);
   world.left = bounds.budget;
   return world;

@@ -204,9 +204,10 @@ void Turn::learn(const Claim& record) {
     return pending->kind == Pending::Kind::ending && pending->to == self() && !record.ended() &&
            pending->record.address == record.address && !bounds_.unguarded;
   });
-  const auto kept = [&](const Claim& held) { return held.same_claim(record); };
-  if (ring().owner(record.address) == self() || (record.ended() && std::ranges::any_of(router_->disk, kept)))
-    write(record);
+  const auto outdated = [&](const Claim& held) {
+    return held.same_claim(record) && (record.ended() || (held.doubted && record.running()));
+  };
+  if (ring().owner(record.address) == self() || std::ranges::any_of(router_->disk, outdated)) write(record);
   at_once_.emplace_back([=, this] { rules().on_claim_merged(*this, record); });
 }
 

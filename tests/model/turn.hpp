@@ -42,7 +42,7 @@ class Turn final : public ownership::Environment {
   size_t records() const override { return router_->table.size(); }
   bool located(Ipv4 /*address*/) const override { return false; }
   std::vector<RouterId> nearest_first() const override { return ring().predecessors(self(), 2 * kRouters); }
-  bool unlisted(Mac /*phone*/) const override { return false; }
+  bool unlisted(Mac /*phone*/) const override { return bounds_.unlisted; }
   bool saving(Ipv4 address) const override;
   bool still_tentative(const access::LeaseRequest& /*request*/) const override { return true; }
   bool quorum_in_reach() const override { return !nearest_first().empty(); }
@@ -57,6 +57,7 @@ class Turn final : public ownership::Environment {
   void witness(const Claim& record, Ticket ticket) override;
   void save_loan(const Claim& loan) override;
   void forget_loan(const Claim& loan) override;
+  void note(const Claim& record) override { write(record); }
   void remember_router(uint32_t hardware) override { router_->ring.remember(hardware, now()); }
   void on_former_owner(uint32_t hardware) override {
     if (!router_->restarted) router_->ring.on_former_owner(hardware, now());

@@ -4,6 +4,12 @@
 
 namespace tidemesh::model {
 
+Claim recalled(Claim record) {
+  if (!record.recalled() && record.state != Claim::State::lent)
+    record.deadline = {1, static_cast<table::Stamp>((record.until - Time{}) / table::Ticks(1))};
+  return record;
+}
+
 Ipv4 address_at(uint32_t index) { return {0x6440'0002 + index}; }
 
 Mac mac_of(Index phone) { return {{2, 0, 0, 0, 0, phone}}; }

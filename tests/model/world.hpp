@@ -45,8 +45,11 @@ struct Bounds {
   bool late = false;       // that lease has a second left
   bool newcomer = false;   // the second address's owner has yet to start for the first time
   bool apart = false;      // the first router has been cut off for a while
+  bool stranded = false;   // the first phone starts with a lease that only that router knows
+  bool rebooted = false;   // that router has been off for some seconds since, so its clock lags
   bool roomy = false;      // the pool counts as large
   bool crowded = false;    // the pool counts as tight, though not small
+  bool unlisted = false;   // no access point lists the phones, so their new leases are tentative
   bool unguarded = false;  // a late ending is taken though a claim on its address has come meanwhile
   std::optional<Safeguard> without;
 };
@@ -133,6 +136,8 @@ struct World {
   bool joined(Index a, Index b) const;
 };
 
+// As a disk gives it back. No router dates it, as if its era were forgotten.
+Claim recalled(Claim record);
 Ipv4 address_at(uint32_t index);
 Mac mac_of(Index phone);
 // The first owns the first address, and the second the second. The third comes between them on the ring.

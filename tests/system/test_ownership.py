@@ -7,10 +7,12 @@ from typing import Callable, Iterator
 
 import pytest
 
-from rig import GATEWAY, Capture, Network, Phone, Router, wait_for
-from rig.station import ACK, DISCOVER, NAK, REQUEST, Station
+from rig import BUILD, GATEWAY, Capture, Network, Phone, Router, wait_for
+from rig.packets import octets
+from rig.station import ACK, DECLINE, DISCOVER, NAK, REQUEST, Station
 
 QUORUM = 10
+CLOCKS_APART_S = 10  # more than a start takes
 # For r0 of a ring: nothing that it sends to the mesh after a DHCP reply arrives.
 MUTE_AFTER_DHCP = f"""
 table netdev mute {{
@@ -95,6 +97,17 @@ def knows(router: Router, address: str) -> bool:
     return any(lease["address"] == address for lease in router.ctl("leases"))
 
 
+def holders(router: Router, address: str) -> list[str]:
+    return [lease["phone"] for lease in router.ctl("leases") if lease["address"] == address and lease["holder"]]
+
+
+def kill_at_once(routers: list[Router]) -> None:
+    for router in routers:
+        router.daemon.send(signal.SIGKILL)
+    for router in routers:
+        router.daemon.wait()
+
+
 def district(net: Network) -> tuple[list[Router], Phone]:
     """A ring that has a quorum without any one router, and a phone halfway round it."""
     routers = net.ring(QUORUM + 1)
@@ -151,10 +164,7 @@ def test_a_sleeping_phone_keeps_its_lease_when_every_router_is_killed(net: Netwo
     routers, peer = district(net)
     owner = Owner(net, routers[0])
     wait_for("a firm lease", owner.try_for_firm_lease)
-    for router in routers:
-        router.daemon.send(signal.SIGKILL)
-    for router in routers:
-        router.daemon.wait()
+    kill_at_once(routers)
     net.start(*routers)
     wait_for("the lease to come back from a disk", lambda: knows(routers[7], owner.address))
     besiege(net, owner, routers[7], peer)
@@ -219,3 +229,51 @@ def test_a_lease_that_ran_out_does_not_come_back_from_a_disk_and_win(net: Networ
         lease["phone"] == first.station.mac for lease in routers[8].ctl("leases")))
     besiege(net, owner, routers[8], peer, former=first.phone)
     assert_still_served(owner, routers[5], peer)
+
+
+@pytest.mark.long
+def test_a_dead_lease_from_a_backup_that_has_lost_does_not_win_after_a_blackout(net: Network) -> None:
+    routers = net.ring(QUORUM + 1)
+    net.start(*routers)
+    time.sleep(CLOCKS_APART_S)  # so that the dead lease has the higher generation
+    first = Owner(net, routers[0], "first")
+    wait_for("a firm lease", first.try_for_firm_lease)
+    first.phone.leave()
+    kill_at_once(routers)
+    shutil.copytree(routers[0].folder / "state", routers[0].folder / "backup")
+    for router in routers:
+        shutil.rmtree(router.folder / "state")
+    net.start(*routers)
+
+    owner, peer = Owner(net, routers[5]), net.phone("peer", routers[3])
+    owner.address = first.address
+    wait_for("the same address, firmly", lambda: any(owner.renews() for _ in rounds()), 60)
+    routers[0].run(BUILD / "tidemeshctl", "restore", "backup")
+    wait_for("the loser to be saved", lambda: octets(first.station.mac) in (
+        routers[5].folder / "state/leases").read_bytes())
+    kill_at_once(routers)
+    net.start(*routers)
+    peer.lease()
+    assert holders(routers[0], owner.address) == [owner.station.mac]
+    assert_still_served(owner, routers[0], peer)
+
+
+def test_a_decline_spares_the_lease_that_a_router_with_a_lagging_clock_grants_after_it(net: Network) -> None:
+    lagging, other = net.line(2)
+    net.start(lagging, other)
+    phone = Owner(net, lagging)
+    address = phone.station.ask(DISCOVER).address
+    lagging.kill()
+    net.links[0].cut()
+    time.sleep(CLOCKS_APART_S)
+    phone.phone.associate(other)
+    assert phone.station.ask(REQUEST, address).kind == ACK
+    phone.station.send_dhcp(DECLINE, address)
+    wait_for("the decline", lambda: not holders(other, address))
+
+    net.start(lagging)
+    phone.phone.associate(lagging)
+    assert phone.station.ask(DISCOVER).address == address
+    net.links[0].mend()
+    wait_for("the later lease to cross", lambda: holders(other, address))
+    assert holders(lagging, address) == [phone.station.mac]

@@ -10,7 +10,7 @@ from .router import GATEWAY, GATEWAY_MAC
 from .waiting import wait_for
 
 EVERYONE = "ff:ff:ff:ff:ff:ff"
-DISCOVER, OFFER, REQUEST, ACK, NAK, RELEASE = 1, 2, 3, 5, 6, 7
+DISCOVER, OFFER, REQUEST, DECLINE, ACK, NAK, RELEASE = 1, 2, 3, 4, 5, 6, 7
 END = 255
 BOOTP = 42  # where it begins in a frame
 

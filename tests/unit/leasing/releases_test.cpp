@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/roaming/street.hpp"
 
 namespace tidemesh::roaming::test {
@@ -90,6 +88,7 @@ struct EarlierRelease : Street {
                     : Dhcp{.type = ending, .from = guest.mac, .ciaddr = guest.address}.frame());
     run(1s);
     start(0);
+    set_lease(next_length);
     run(5s);
     guest.at = 0;
     discover(guest);
@@ -99,6 +98,8 @@ struct EarlierRelease : Street {
       return !post.router || std::ranges::any_of(post.router->leases(guest.mac), &LeaseView::holder);
     });
   }
+
+  Seconds next_length = 1h;
 };
 
 TEST_F(EarlierRelease, SparesALeaseFromARouterThatStartedAloneAfterIt) {
@@ -147,17 +148,26 @@ TEST_F(EarlierRelease, SparesALeaseFromALoneRouterThatHasRenewedTheOneOnItsDisk)
   EXPECT_TRUE(std::ranges::any_of(posts[5].router->leases(guest.mac), &LeaseView::holder));
 }
 
-using EarlierDeclineExpectedToFail = EarlierRelease;
+using EarlierDecline = EarlierRelease;
 
-TEST_F(EarlierDeclineExpectedToFail, SparesALeaseFromARouterThatStartedAloneAfterIt) {
+TEST_F(EarlierDecline, SparesALeaseFromARouterThatStartedAloneAfterIt) {
   cut(0);
   run(5s);
   Phone& guest = stranger(1, {});
   discover(guest);
   const Ipv4 declined = guest.address;
-  const bool stands = next_lease_stands(guest, DhcpType::decline);
-  ASSERT_EQ(guest.address, declined);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stands), "stands");
+  EXPECT_TRUE(next_lease_stands(guest, DhcpType::decline));
+  EXPECT_EQ(guest.address, declined);
+}
+
+TEST_F(EarlierDecline, SparesALaterFirmLeaseThatIsShorter) {
+  run(5s);
+  Phone& guest = stranger(1, {});
+  discover(guest);
+  ASSERT_EQ(lease(0, guest).state, LeaseView::State::firm);
+  next_length = 10min;
+  EXPECT_TRUE(next_lease_stands(guest, DhcpType::decline));
+  EXPECT_GT(lease(5, guest).remaining, 9min);
 }
 
 // After so short a stall the router does not catch up before it serves.

@@ -78,19 +78,26 @@ TEST_F(Upgrade, ARunningLeaseIsKeptAndRenewedAsFirm) {
 }
 
 // After a blackout both leases are recalled, and the dead one has the higher generation.
-struct UpgradeExpectedToFail : Upgrade {
-  void expect_loss_in_a_blackout(const Phone& holder) {
+struct UpgradeAndBlackout : Upgrade {
+  void expect_holder_after_blackouts(const Phone& holder) {
     cut_power();
-    run(15s);
-    const bool kept = lease(5, holder).holder;
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept), "kept");
+    expect_holder(holder);
+    cut_power();
+    expect_holder(holder);
   }
-  void expect_loss_to_a_lease_that_had_lost(const Buffer& disk) {
+  void expect_it_to_lose_for_good(const Buffer& disk) {
     const Phone& next = next_holder();
     posts[0].disk = disk;
     start(0);
     expect_holder(next);
-    expect_loss_in_a_blackout(next);
+    expect_holder_after_blackouts(next);
+  }
+  Buffer back_up_and_lose_every_disk() {
+    Buffer backup = posts[0].disk;
+    for (Post& post : posts) post.disk.clear();
+    cut_power();
+    run(15s);
+    return backup;
   }
   // Its stamps are far ahead of the next lease's, as no lease carries the clock through the upgrade.
   Buffer backup_of_a_renewal() {
@@ -101,39 +108,70 @@ struct UpgradeExpectedToFail : Upgrade {
   }
 };
 
-TEST_F(UpgradeExpectedToFail, ADeadLeaseOfARouterThatMissedItStillLosesAfterABlackout) {
+TEST_F(UpgradeAndBlackout, ADeadLeaseOfARouterThatMissedItStillLosesAfterABlackout) {
   posts[0].router.reset();
   const Buffer disk = without_deadlines(posts[0].disk);
   grow_older(2h);
-  expect_loss_to_a_lease_that_had_lost(disk);
+  expect_it_to_lose_for_good(disk);
 }
 
-TEST_F(UpgradeExpectedToFail, ADeadLeaseFromABackupStillLosesAfterABlackout) {
+TEST_F(UpgradeAndBlackout, ADeadLeaseFromABackupStillLosesAfterABlackout) {
   const Buffer backup = without_deadlines(posts[0].disk);
   upgrade_with_no_lease();
-  expect_loss_to_a_lease_that_had_lost(backup);
+  expect_it_to_lose_for_good(backup);
 }
 
-TEST_F(UpgradeExpectedToFail, ADeadRenewalFromABackupStillLosesAfterABlackout) {
+TEST_F(UpgradeAndBlackout, ADeadRenewalFromABackupStillLosesAfterABlackout) {
   const Buffer backup = backup_of_a_renewal();
   upgrade_with_no_lease();
-  expect_loss_to_a_lease_that_had_lost(backup);
+  expect_it_to_lose_for_good(backup);
 }
 
-TEST_F(UpgradeExpectedToFail, ADeadLeaseThatIsRestoredInABlackoutTakesNoAddress) {
+TEST_F(UpgradeAndBlackout, ADeadLeaseThatIsRestoredInABlackoutTakesNoAddress) {
   const Buffer backup = backup_of_a_renewal();
   upgrade_with_no_lease();
   const Phone& next = next_holder();
   posts[0].disk = backup;
-  expect_loss_in_a_blackout(next);
+  expect_holder_after_blackouts(next);
 }
 
-TEST_F(UpgradeExpectedToFail, ALeaseFromBeforeEveryDiskWasLostStillLosesAfterABlackout) {
-  const Buffer backup = posts[0].disk;
-  for (Post& post : posts) post.disk.clear();
+TEST_F(UpgradeAndBlackout, ALeaseFromBeforeEveryDiskWasLostStillLosesAfterABlackout) {
+  expect_it_to_lose_for_good(back_up_and_lose_every_disk());
+}
+
+// Routers 0 and 1 have the owner's lease, and router 2 its rival. Only router 0 keeps the running record.
+TEST_F(Street, ALeaseThatLostOnlyUntilItsRunningRecordCameWinsAfterABlackout) {
+  cut(1);
+  run(5s);
+  Phone& owner = stranger(1, {});
+  send(owner, Dhcp{.type = DhcpType::discover, .from = owner.mac, .options = {{80, {}}}}.frame());
+  run(2s);
+  owner.address = posts[0].router->leases(owner.mac).at(0).address;
+  const Phone& rival = join(2, owner.address, 2);
+  cut(0);
+  start(1);
+  mend(1);
+  run(10s);
+  ASSERT_TRUE(lease(2, rival).holder);
+  ASSERT_FALSE(lease(2, owner).holder);
+  mend(0);
+  run(10s);
+  ASSERT_TRUE(lease(2, owner).holder);
+  cut_power();
+  run(10s);
+  EXPECT_TRUE(lease(2, owner).holder);
+}
+
+// A limit: the disks would be the same if the other routers' were the backups.
+using BackupExpectedToFail = UpgradeAndBlackout;
+
+TEST_F(BackupExpectedToFail, ALeaseFromBeforeEveryDiskWasLostLosesThoughRestoredInABlackout) {
+  const Buffer backup = back_up_and_lose_every_disk();
+  const Phone& next = next_holder();
+  posts[0].disk = backup;
   cut_power();
   run(15s);
-  expect_loss_to_a_lease_that_had_lost(backup);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(lease(5, next).holder), "holder");
 }
 
 }  // namespace

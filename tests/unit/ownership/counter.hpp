@@ -98,6 +98,7 @@ class Counter : public testing::Test, public Environment {
     later.emplace_back([=, this] { rules.steward.on_saved(*this, loan); });
   }
   void forget_loan(const Claim& /*loan*/) override {}
+  void note(const Claim& /*record*/) override {}
   void remember_router(uint32_t hardware) override { seats.remember(hardware, time); }
   void on_former_owner(uint32_t hardware) override { seats.on_former_owner(hardware, time); }
   void publish(const Claim& record) override { claims.push_back(record); }

@@ -47,6 +47,7 @@ std::vector<Sourced> any_records() {
     record.until = until_for(kNow, record.ended() ? 30min : 10min * (1 + pick(3)));
     if (record.until < until_for(kNow, 30min) && pick(2) == 0)
       record.deadline = {static_cast<Era>(1 + pick(2)), static_cast<Stamp>((record.until - kNow) / Ticks(1))};
+    record.doubted = record.recalled() && pick(2) == 0;
   }
   return records;
 }
@@ -99,6 +100,23 @@ TEST(Merge, SurvivorsOfAnyPartStandForThatPart) {
       RC_ASSERT(answers(merged(records)) == answers(merged(rest)));
     }
   }));
+}
+
+TEST(Merge, ARecordSupersedesAnotherNonceOnlyIfThatWasGrantedEarlierInRealTime) {
+  for (const Claim::State state : {firm, declined, revoked}) {
+    Claim longer = claim(1, state, 10, 900);
+    longer.length = 1h;
+    longer.until = until_for(kNow, 1h);
+    Claim lower = claim(1, tentative, 10, 500);
+    lower.nonce = 1;
+    lower.length = 2min;
+    lower.until = until_for(kNow - 1min, 2min);
+    EXPECT_TRUE(supersedes(longer, lower));
+    lower.until = until_for(kNow + 1s, 2min);
+    EXPECT_FALSE(supersedes(longer, lower));
+    longer.extend_to(kNow + 2h);
+    EXPECT_FALSE(supersedes(longer, lower));
+  }
 }
 
 TEST(Merge, RivalsStandSideBySide) {
@@ -181,6 +199,8 @@ TEST(Claims, EveryRecordComesBackExactlyWhetherItPacksOrNot) {
     record.nonce = random.below(1 << Claim::kNonceBits);
     record.ended_at = record.ended() ? record.renewed + 1 : 0;
     if (!record.ended() && seq % 3 == 0) record.deadline = {1 + seq % 7, record.renewed + 1};
+    record.doubted = record.recalled() && seq % 2 == 0;
+    record.length = seq % 5 == 0 ? 10min : 60min;
     model.push_back({record, {static_cast<Anchor>(random.below(kMaxAnchors)), kLanes[seq % 2 * 2]}, seq});
     ASSERT_TRUE(claims.merge(record, model.back().log, seq));
 

@@ -310,7 +310,8 @@ TEST(Codec, EveryRunSurvivesTheWire) {
   const auto fields = [](const table::Run::Record& r, Lane lane) {
     const Claim& c = r.claim;
     return std::tuple(r.seq, r.address, lane == kLocations ? r.version : 0, r.phone, c.until, c.generation,
-                      c.renewed, c.ended_at, c.phone, c.state, c.nonce);
+                      c.renewed, c.ended_at, c.phone, c.state, c.nonce, c.deadline.stamp, c.length,
+                      c.doubted);
   };
   for (int round = 0; round < 5000; ++round) {
     table::Run run{.lane = kLanes[round % 3], .from = any()};
@@ -326,6 +327,9 @@ TEST(Codec, EveryRunSurvivesTheWire) {
                         state, any() == 3};
         record.claim.nonce = round % (1 << Claim::kNonceBits);
         if (record.claim.ended()) record.claim.ended_at = record.version + any();
+        record.claim.length = random.chance(0.8) ? 1h : kLongestLease - Seconds(any());
+        if (random.chance(0.2)) record.claim.deadline = {1, record.version + any()};
+        record.claim.doubted = record.claim.recalled() && random.chance(0.5);
       }
       if (run.lane == kLocations && any() % 2 == 0) record.phone = tag_of(Mac::of(any()));
       run.records.push_back(record);
