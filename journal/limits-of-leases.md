@@ -7,6 +7,7 @@ The tests are marked as expected to fail, and stay so.
 |---|---|---|---|
 | A dead firm lease counts again | The router was off for two hours, and starts alone. The lease on its disk is over. | It was off for two seconds. The lease runs, and must be renewed as firm and kept from others. | `IsNotRenewedAsFirmByARouterThatStartsAlone`, `DoesNotBarARunningOneThatWalksToARouterThatStartsAlone` |
 | A dead lease wins if it is restored in a blackout | Every disk was lost, and another phone got the address. In a blackout, one router is then given its old backup. | The two leases came in the other order, and it is the other routers that were given old backups. | `ALeaseFromBeforeEveryDiskWasLostLosesThoughRestoredInABlackout` |
+| A DECLINE undoes a renewal | The phone renewed at one router, where the request waited, and then declined at another. The lease must end. | It declined, got the address again from a third router that neither has heard, and renewed at the first. | The model, as `renewal_crossed` |
 | One address on both sides | Another phone has the address beyond the cut. | Nobody has, and this phone's lease is running. With no answer it would lose it. | `one-address-named-on-both-sides`, `first-start-behind-silent-links` |
 | The only copy is lost | A lone router's lost disk held a lease on this address, whose phone is asleep or gone. | It held none, and the address is free. | `lone-router-loses-its-disk-while-phones-sleep` |
 | Firm among nine | A confirming router was cut off for a second. | Its link lost those packets. | `ten-routers-never-at-once` |

@@ -35,7 +35,10 @@ It was also the shorter, so the decline of an hour's lease ended it at the merge
 **Rule.** Lasting longer was meant to show which record is later in real time, and does so only between leases of one length. A claim now carries its length, so its lifetime gives the time of its grant, and that must be 30 s later too.
 It covers revocations and live records alike. Without the length, the model loses an acknowledged lease (`without_dated_grant`).
 
-**Cost.** Two bytes in a disk entry, and 21 bits in a message at each change of length. A firm lease of the usual length takes no more memory, and any other record 12 bytes.
+The model then found a second way. The phone takes its new lease to another lone router, which renews the declined claim from its own disk, under the name that the decline ends. So a recalled claim is renewed with a fresh nonce, as at a DISCOVER.
+What is left takes three routers within seconds, and is [a limit](limits-of-leases.md).
+
+**Cost.** The first renewal after a blackout floods as a new claim, and a second blackout brings both back. Two bytes in a disk entry, and 21 bits in a message at each change of length. A firm lease of the usual length takes no more memory, and any other record 12 bytes.
 
 | Option | Why it lost, by reasoning |
 |---|---|

@@ -64,9 +64,10 @@ bool renews_firm(const Environment& env, const LeaseRequest& request, const Stan
          (!request.has_no_lease() || standing.lapses > env.now() + 2 * table::kMargin);
 }
 
+// A claim that may have ended, unknown to this router or to the disk that recalled it, is not continued.
 uint16_t nonce_for(Environment& env, const LeaseRequest& request, const std::optional<Claim>& own) {
-  const bool fresh =
-      request.has_no_lease() && env.keeps(Safeguard::fresh_nonce) && may_claim_another(env, request.phone);
+  const bool fresh = (request.has_no_lease() || (own && own->recalled())) &&
+                     env.keeps(Safeguard::fresh_nonce) && may_claim_another(env, request.phone);
   return own && !fresh ? own->nonce : env.random(1 << Claim::kNonceBits);
 }
 

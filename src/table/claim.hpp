@@ -31,7 +31,8 @@ struct Claim {
   Stamp ended_at = 0;    // a loan has its borrower's hardware address here
   Mac phone;
   State state = State::tentative;
-  // Drawn afresh at each DISCOVER, so that a DECLINE which is still on its way cannot end the new lease.
+  // Drawn afresh at each DISCOVER and when a recalled claim is renewed, so that an ending which is still on
+  // its way cannot end the new lease.
   uint16_t nonce = 0;
   // Only a record that comes from a disk has one. Time stood still there, so its `until` may be far too late.
   // This is the true one, by the clock that saved it.

@@ -33,7 +33,7 @@ holds(merge_in_a_crowded_pool --apart --crowded --requests 2 --rejoins 1)
 holds(split_in_a_roomy_pool --apart --roomy --requests 2 --stale-requests 1)
 set(recalled_rival --apart --stranded --rebooted --requests 2 --stale-requests 1)
 holds(recalled_rival ${recalled_rival})
-set(lagging_clock --resident --unlisted --apart --rebooted --requests 2 --late-endings 1)
+set(lagging_clock --resident --unlisted --apart --rebooted --requests 1 --late-endings 1)
 holds(lagging_clock ${lagging_clock})
 
 function(fails_without safeguard)

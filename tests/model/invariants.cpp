@@ -62,7 +62,8 @@ const char* fault_in_lease(const World& world, Index index, bool agreed) {
         (standing.own->generation != 0 || !owner_unasked))
       return "4: a running firm lease is beaten";
     const bool lost = !one_fragment && standing.rival;
-    if (agreed && (lease.witnessed || !history.disk_lost) && !lost && standing.lapses < lease.until)
+    const bool whole = standing.lapses >= lease.until || (history.renewal_crossed && standing.own);
+    if (agreed && (lease.witnessed || !history.disk_lost) && !lost && !whole)
       return "2: an acknowledged lease is gone";
   }
   return nullptr;

@@ -46,7 +46,7 @@ struct Bounds {
   bool newcomer = false;   // the second address's owner has yet to start for the first time
   bool apart = false;      // the first router has been cut off for a while
   bool stranded = false;   // the first phone starts with a lease that only that router knows
-  bool rebooted = false;   // that router has been off for some seconds since, so its clock lags
+  bool rebooted = false;   // that router has been off for some seconds since, in which a resident has renewed
   bool roomy = false;      // the pool counts as large
   bool crowded = false;    // the pool counts as tight, though not small
   bool unlisted = false;   // no access point lists the phones, so their new leases are tentative
@@ -112,11 +112,13 @@ struct History {
   bool disk_lost = false;
   bool overtaken = false;  // a Borrow came after its GiveBack or its claim, so only a recall ends the loan
   bool forgetful_lent = false;  // so did one whose owner or last borrower had lost its disk
-  uint8_t ever_lent = 0;        // a bit for each address
-  uint8_t ever_started = 0;     // and for each router
+  bool declined = false;
+  bool renewal_crossed = false;  // a running claim was promoted after that, as if the request had waited
+  uint8_t ever_lent = 0;         // a bit for each address
+  uint8_t ever_started = 0;      // and for each router
   auto fields() {
     return std::tie(split, aged_apart, long_alone, stand_in_lent, disk_lost, overtaken, forgetful_lent,
-                    ever_lent, ever_started);
+                    declined, renewal_crossed, ever_lent, ever_started);
   }
 };
 

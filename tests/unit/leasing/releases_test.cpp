@@ -170,6 +170,36 @@ TEST_F(EarlierDecline, SparesALaterFirmLeaseThatIsShorter) {
   EXPECT_GT(lease(5, guest).remaining, 9min);
 }
 
+// Routers 0 and 1, its granter and witness, each start alone. One grants it again, and the other renews that.
+TEST_F(EarlierDecline, SparesTheNextLeasesRenewalByARouterThatRecallsOnlyTheFirst) {
+  run(5s);
+  Phone& guest = stranger(1, {});
+  discover(guest);
+  for (const size_t index : {0, 1}) {
+    cut(index);
+    posts[index].router.reset();
+  }
+  grow_older(20min);
+  roam(guest, 5);
+  ask_for_lease(guest);
+  run(3s);
+  send(guest, naming(DhcpType::decline, guest.mac, guest.address).frame());
+  start(0);
+  start(1);
+  run(5s);
+  guest.at = 0;
+  discover(guest);
+  grow_older(10min);
+  roam(guest, 1);
+  ask_for_lease(guest);
+  run(4s);
+  mend(0);
+  mend(1);
+  run(11s);
+  EXPECT_TRUE(lease(5, guest).holder);
+  EXPECT_GT(lease(5, guest).remaining, 59min);
+}
+
 // After so short a stall the router does not catch up before it serves.
 struct ShortStall : Releases {
   // The phone renews at router 0 as that stalls, and then declines its lease at router 7.
