@@ -16,12 +16,8 @@ Admin::Admin(Context& context, babel::Speaker& speaker, mesh::Mesh& mesh, mesh::
       tracer(
           context, speaker, mesh, channels_, [this](Ipv4 address) { return locate(address); },
           [this](Ipv4 address) { return delivers(address); }),
-      notices(context, channels_,
-              [this] {
-                border.on_news();
-                switchover.on_notices();
-              }),
-      border(context, speaker, mesh, notices, standings, borders),
+      notices(context, channels_, [this] { switchover.on_notices(); }),
+      border(context, speaker, standings, borders),
       switchover(context, notices, [this] { return views.status(); }) {}
 
 void Admin::on_neighbour_up(NeighbourId neighbour, RouterId id) {
@@ -41,7 +37,6 @@ void Admin::on_neighbour_down(NeighbourId neighbour) {
 void Admin::on_next_hop_changed(Anchor anchor) {
   management_.on_next_hop_changed(anchor);
   survey.on_next_hop_changed(anchor);
-  border.on_news();
 }
 
 bool Admin::on_direct(NeighbourId from, Reader in) {

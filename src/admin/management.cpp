@@ -42,13 +42,25 @@ void Management::on_next_hop_changed(Anchor anchor) {
     if (mesh_.next_hop(each->second)) latest = each->second;
   }
   Forwarding& forwarding = context_.host.forwarding();
-  if (came_or_went) forwarding.anchor_router(hardware, latest);
+  if (came_or_went && latest) {
+    lost_.erase(hardware);
+    forwarding.anchor_router(hardware, latest);
+  } else if (came_or_went) {
+    lost_[hardware] = anchor;
+  }
 
   const std::optional<Prefix>& prefix = context_.settings.management;
   if (!prefix) return;
   const Prefix address = Prefix::of(management_address(*prefix, hardware), 128);
   latest ? forwarding.route_prefix(address, speaker_.next_hop(mesh_.next_hop(*latest).value()))
          : forwarding.forget_prefix(address);
+}
+
+void Management::on_forgotten(Anchor anchor) {
+  const auto lost = lost_.find(mesh_.id_of(anchor).hardware());
+  if (lost == lost_.end() || lost->second != anchor) return;
+  context_.host.forwarding().anchor_router(lost->first, std::nullopt);
+  lost_.erase(lost);
 }
 
 }  // namespace tidemesh::admin

@@ -22,6 +22,7 @@ class Management {
   Management(Context& context, const babel::Speaker& speaker, const mesh::Mesh& mesh);
 
   void on_next_hop_changed(Anchor anchor);
+  void on_forgotten(Anchor anchor);
 
  private:
   Context& context_;
@@ -30,6 +31,8 @@ class Management {
   // The anchors with a route, by RouterId::hardware. For a moment after a restart there are two, and the
   // later is used.
   std::multimap<uint32_t, Anchor> routed_;
+  // Packets for a router with no route still follow its trail, since its daemon may only be restarting.
+  std::map<uint32_t, Anchor> lost_;
 };
 
 }  // namespace tidemesh::admin

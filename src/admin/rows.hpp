@@ -6,7 +6,7 @@
 // What a survey brings back about each router.
 namespace tidemesh::admin {
 
-enum class UplinkRole : uint8_t { none, down, doubtful, working, standby };
+enum class UplinkRole : uint8_t { none, down, doubtful, working, ipv4_only };
 
 // The change that a router is ready to switch to.
 struct Staged {

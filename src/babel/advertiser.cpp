@@ -213,8 +213,7 @@ void Advertiser::write_updates(Writer& out, size_t room, Batch& batch) {
       settled_(index);
       continue;
     }
-    const RouterId named{destination.origin.value + (neighbour_.tidemesh ? destination.border : 0)};
-    if (finite && origin != named) write_router_id(out, origin.emplace(named));
+    if (finite && origin != destination.origin) write_router_id(out, origin.emplace(destination.origin));
     write(out, Update{.prefix = destination.prefix,
                       .distance = finite ? destination.advertised : Distance{},
                       .interval = interval_});

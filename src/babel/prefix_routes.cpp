@@ -32,17 +32,6 @@ constexpr Uptime kRetractedAfter = 15;
 constexpr Duration kTrailLifetime = 5min;
 static_assert(2 * kTrailLifetime <= Seconds(kDefaultSourceLifetime));
 
-// No longer than a standby waits, so that no takeover is held up.
-constexpr Duration kAwaitBorder = 5s;
-
-uint32_t border_in(RouterId origin) { return origin.hardware() == kUplinks.hardware() ? origin.value : 0; }
-
-// Another border has other NAT state, and would reset the connections of the phones that were sent to it. So
-// a router keeps to its border for as long as it has a route there, which at a merge is until one stands by.
-bool changes_border(const Destination& destination, const Route& route) {
-  return route.border != 0 && destination.border != 0 && route.border != destination.border;
-}
-
 // Link costs are already smoothed, so a margin is all the hysteresis that selection needs.
 bool clearly_less(uint32_t metric, uint32_t than) { return metric + kMinCost / 4 + than / 32 < than; }
 
@@ -110,10 +99,7 @@ void PrefixRoutes::restore(const Preserved& preserved) {
 }
 
 void PrefixRoutes::set_toll(NeighbourId neighbour, uint16_t toll) {
-  if (std::exchange(tolls_.at(neighbour), toll) != toll) select_defaults();
-}
-
-void PrefixRoutes::select_defaults() {
+  if (std::exchange(tolls_.at(neighbour), toll) == toll) return;
   for (const Prefix& everything : {Prefix::of(Ipv4{}, 0), Prefix::of(Ipv6{}, 0)}) {
     if (const auto index = table_.find(everything)) select(*index);
   }
@@ -167,12 +153,8 @@ void PrefixRoutes::on_update(const Neighbour& neighbour, const Update& update) {
   if (usable) {
     if (!route) route = &destination.routes.emplace_back();
     const Uptime hold = Duration(update.interval) * 7 / 2 / 1s + 1;
-    const uint32_t border = update.prefix->length == 0 ? border_in(update.origin) : 0;
-    *route = {{update.origin.value - border},
-              update.distance,
-              update.interval == kNoRefresh ? kForever : uptime() + hold,
-              neighbour.id,
-              border};
+    *route = {update.origin, update.distance, update.interval == kNoRefresh ? kForever : uptime() + hold,
+              neighbour.id};
     // Left to the sweep, this would hold the route up at every hop.
     std::erase_if(destination.sources,
                   [&](const Source& source) { return outlived(source, destination, uptime()); });
@@ -180,7 +162,7 @@ void PrefixRoutes::on_update(const Neighbour& neighbour, const Update& update) {
     destination.routes.erase(destination.routes.begin() + (route - destination.routes.data()));
   }
   select(*index);
-  if (usable && update.origin.hardware() == kUplinks.hardware() && destination.origin == kUplinks &&
+  if (usable && update.origin == kUplinks && destination.origin == kUplinks &&
       newer(update.distance.seqno, destination.advertised.seqno + kMaxSeqnoLag)) {
     on_seqno_request(neighbour.id, {*update.prefix, kUplinks, update.distance.seqno, kRequestHops});
   }
@@ -289,8 +271,6 @@ void PrefixRoutes::originate(Index index, uint16_t raise) {
   } else {
     distance.seqno = uplink ? context_.host.kept_uplink_seqno(destination.prefix.v4) : context_.random.next();
   }
-  const std::optional<uint8_t> preference = uplink ? context_.settings.uplink_preference : std::nullopt;
-  destination.border = preference ? context_.id.hardware() << 8 | *preference : 0;
   advertise(index, origin, distance, relayed);
 }
 
@@ -304,7 +284,6 @@ void PrefixRoutes::select(Index index) {
   if (destination.local && !destination.last_resort) return originate(index, 0);
 
   const Route* route = choose(destination);
-  if (route && awaits_border(destination) && changes_border(destination, *route)) route = nullptr;
   if (destination.local && (!route || metric_of(destination, *route) >= kLastResort)) {
     originate(index, 0);
     return plan_request(index);
@@ -316,9 +295,7 @@ void PrefixRoutes::select(Index index) {
   if (route) {
     const uint32_t metric =
         std::min<uint32_t>(metric_of(destination, *route) + (draining_ ? kDrainPenalty : 0), kInfinity - 1);
-    const bool other_border = std::exchange(destination.border, route->border) != route->border;
-    advertise(index, route->origin, {route->distance.seqno, static_cast<uint16_t>(metric)},
-              changed || other_border);
+    advertise(index, route->origin, {route->distance.seqno, static_cast<uint16_t>(metric)}, changed);
   } else {
     advertise(index, {}, {}, changed);
   }
@@ -340,19 +317,17 @@ uint32_t PrefixRoutes::metric_of(const Destination& destination, const Route& ro
 const Route* PrefixRoutes::choose(Destination& destination) const {
   const Route* best = nullptr;
   const Route* current = nullptr;
-  const auto badness = [&](const Route& route) {
-    return metric_of(destination, route) + (changes_border(destination, route) ? kInfinity : 0);
-  };
+  const auto metric = [&](const Route& route) { return metric_of(destination, route); };
   for (const Route& route : destination.routes) {
     // An unfeasible update does not dislodge the selected route while its origin stays the same
     // (§3.5.3): the neighbour's feasibility distance is as low as when the route was chosen.
     const bool selected = destination.installed == Installed::route &&
                           destination.next_hop == route.neighbour && destination.origin == route.origin;
-    if (metric_of(destination, route) >= kInfinity || !(selected || destination.is_feasible(route))) continue;
+    if (metric(route) >= kInfinity || !(selected || destination.is_feasible(route))) continue;
     if (selected) current = &route;
-    if (!best || badness(route) < badness(*best)) best = &route;
+    if (!best || metric(route) < metric(*best)) best = &route;
   }
-  if (!best || (current && !clearly_less(badness(*best), badness(*current)))) return current;
+  if (!best || (current && !clearly_less(metric(*best), metric(*current)))) return current;
   return still_there(destination, *best) ? best : current;
 }
 
@@ -371,9 +346,6 @@ void PrefixRoutes::install(Destination& destination, const Route* route) {
   destination.requests = 0;
   destination.forwarded_at = Time::min();
   if (!route && leaves_trail(destination)) {
-    Timer& awaiting = awaiting_.at(destination.prefix.v4 ? 1 : 0);
-    awaits_border(destination) ? context_.after(awaiting, kAwaitBorder, [this] { select_defaults(); })
-                               : awaiting.cancel();
     destination.installed = Installed::trail;
     trail_ends_.at(destination.prefix.v4 ? 1 : 0) = context_.now + kTrailLifetime;
     return;
@@ -391,15 +363,6 @@ bool PrefixRoutes::leaves_trail(const Destination& destination) const {
       destination.origin != kUplinks)
     return false;
   return neighbours_.find(destination.next_hop)->tidemesh;
-}
-
-// A border that has announced a stop may only be restarting. If a split heals meanwhile, the other side's
-// would reset its connections. One that stands by announces no stop, so its routers move at once.
-bool PrefixRoutes::awaits_border(const Destination& destination) const {
-  if (destination.border == 0 || destination.local) return false;
-  if (destination.installed == Installed::trail)
-    return awaiting_.at(destination.prefix.v4 ? 1 : 0).due() != kNever;
-  return leaves_trail(destination) && (destination.advertised.metric & kDrainPenalty) != 0;
 }
 
 void PrefixRoutes::end_trail(Index index) {

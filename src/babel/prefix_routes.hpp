@@ -43,13 +43,11 @@ class PrefixRoutes {
 
   void select(Index index);
   void select_all();
-  void select_defaults();
   const Route* choose(Destination& destination) const;
   bool still_there(const Destination& destination, const Route& route) const;
   uint32_t metric_of(const Destination& destination, const Route& route) const;
   void install(Destination& destination, const Route* route);
   bool leaves_trail(const Destination& destination) const;
-  bool awaits_border(const Destination& destination) const;
   void end_trail(Index index);
   void advertise(Index index, RouterId origin, Distance distance, bool next_hop_changed);
   void originate(Index index, uint16_t raise);
@@ -72,7 +70,6 @@ class PrefixRoutes {
   std::priority_queue<std::pair<Time, Index>, std::vector<std::pair<Time, Index>>, std::greater<>> requests_;
   std::array<Time, 2> trail_ends_{};                         // of the default routes: IPv6, then IPv4
   std::array<std::pair<NeighbourId, Distance>, 2> asked_{};  // the last default routes that were wanted
-  std::array<Timer, 2> awaiting_;                            // while such a trail is kept to
   Time sweep_due_;
   // False until the neighbours have had time to drop their routes through an earlier incarnation.
   bool selecting_ = false;

@@ -22,7 +22,6 @@ struct Route {
   Distance distance;
   Uptime expires = kForever;
   NeighbourId neighbour = 0;
-  uint32_t border = 0;  // as Destination::border
 };
 
 // Feasibility orders the routes of one origin only (RFC 8966 §2.7), so all uplinks announce as one. No
@@ -64,9 +63,6 @@ struct Destination {
   uint16_t in_flight = 0;  // updates that await an acknowledgment
   RouterId origin;         // as advertised, with the distance
   Distance advertised;
-  // Which of the borders that take turns a default route leads to, or last led to. 0 for any other uplink.
-  // Between tidemesh routers it travels in the low bits of the origin.
-  uint32_t border = 0;
   Time forwarded_at = Time::min();
   NeighbourSet told = 0;    // those that may hold a route through this router
   NeighbourSet dirty = 0;   // those that are owed an update

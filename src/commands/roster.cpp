@@ -210,7 +210,7 @@ Json router_line(const Roster::Entry& entry, const std::optional<Prefix>& manage
 }
 
 Json uplink_word(admin::UplinkRole role) {
-  constexpr std::array kWords{"", "down", "doubtful", "working", "standby"};
+  constexpr std::array kWords{"", "down", "doubtful", "working", "ipv4_only"};
   const auto index = static_cast<size_t>(role);
   return index == 0 || index >= kWords.size() ? Json() : Json(kWords[index]);
 }

@@ -75,8 +75,6 @@ class Forwarding {
   // After a start with Boot::preserved, the old daemon's tables go on forwarding, and no change takes effect
   // until this.
   virtual void take_over() {}
-  // While it is closed, as at the start, no phone's packet leaves by this router's uplink.
-  virtual void open_uplink(bool /*open*/) {}
 
   // Phones' flows, which pass from one daemon to the next. IPv6 flows go under the phone's IPv4 address, and
   // a router's own under its outbound address.

@@ -82,9 +82,7 @@ struct Settings {
   // An IPv6 /64 in which every router can be reached. Off because each change of next hop then costs a
   // netlink call, which was not timed; turn it on for SSH or metrics over the mesh (journal/operator.md).
   std::optional<Prefix> management;
-  // Lets a border stand by for another, so that connections keep one public address. Off because one border
-  // has nobody to stand by for; turn it on at each of two that do their own NAT (journal/operator.md).
-  std::optional<uint8_t> uplink_preference;
+  uint8_t uplink_preference = 100;  // new connections take the working border that has the highest
 
   Seconds tentative_lease() const { return std::min<Seconds>(120s, lease / 2); }
 };

@@ -15,16 +15,12 @@ struct Upstreams {
   bool silent(bool is_v4) const { return is_v4 ? v4_silent : v6_silent; }
   Upstream best() const { return std::max(v4, v6); }
   Upstream worst() const { return std::min(v4, v6); }
-  auto operator<=>(const Upstreams&) const = default;
+  bool operator==(const Upstreams&) const = default;
   auto fields() { return std::tie(v4, v4_silent, v6, v6_silent); }
 
-  // In the order in which they rank borders. A doubtful way may yet work, and is better than one that is seen
-  // to refuse phones' packets.
   Upstream v4;
-  bool v4_takes_packets = true;
   Upstream v6;
-  bool v6_takes_packets = true;
-  // Doubtful, and with no sign of life for longer than loss or load would explain.
+  // Doubtful, and most likely dead: neither loss, load nor a gateway that ignores pings would explain it.
   bool v4_silent = false;
   bool v6_silent = false;
 };

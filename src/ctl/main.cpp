@@ -96,7 +96,6 @@ void declare_commands(CLI::App& app, Json& request) {
   text(history, "what", "An IP or MAC address")->required();
   text(history, "time", "Such as 2027-01-05T14:03:00Z; the default is now");
   text(history, "until", "A later time, to ask about all between the two");
-  app.add_subcommand("takeover", "Make this standby border the active one");
   CLI::App* order = app.add_subcommand("switch", "Have every router switch to the change that it has staged");
   text(order, "what", "The label that was given to tidemeshd --stage")->required();
   order->add_flag_callback(

@@ -419,7 +419,6 @@ std::vector<std::string> warnings_about(const Config& config) {
 std::optional<std::string_view> needs_restart(const Config& old, const Config& fresh) {
   if (old.settings.name != fresh.settings.name && (old.named || fresh.named)) return "name";
   if (old.settings.management != fresh.settings.management) return "management";
-  if (old.settings.uplink_preference != fresh.settings.uplink_preference) return "uplink_preference";
   if (old.settings.pool.ipv4 != fresh.settings.pool.ipv4) return "pool";
   if (old.settings.pool.ipv6 != fresh.settings.pool.ipv6) return "ipv6";
   if (old.settings.routes != fresh.settings.routes) return "routes";

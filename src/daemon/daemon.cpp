@@ -349,12 +349,12 @@ Json Daemon::status() {
   status["version"] = TIDEMESH_VERSION;
   status["pool"] = config_.settings.pool.ipv4;
   status["pool_size"] = config_.settings.pool.size() - 3;
+  status["faults"] = interfaces_.surroundings().faults;
   commands_->add_to_status(status);
   status["routes"] = config_.settings.routes == RouteMode::plain ? "plain" : "anchored";
   status["forwarding"] = "bpf";
   const Json state = status["uplink_state"];
-  status["uplink"] = uplink_ ? Json(state == "working" || state == "standby") : Json();
-  status["faults"] = interfaces_.surroundings().faults;
+  status["uplink"] = uplink_ ? Json(state == "working" || state == "ipv4_only") : Json();
   if (uplink_ && !uplink_->fault().empty()) status["faults"].push_back(uplink_->fault());
   const auto add_interface = [&](const std::string& name, const char* role) {
     const os::Link* link = interfaces_.find(name);

@@ -78,8 +78,6 @@ std::string format_metrics(const Json& status, const Json& neighbours) {
   out.gauge("faults", "Things on this router that its operator must mend.", status["faults"].size());
   if (!status["uplink"].is_null()) {
     out.gauge("uplink_working", "1 while the upstream passes its check.", status["uplink"]);
-    out.gauge("uplink_standby", "1 while another border is the active one.",
-              status["uplink_state"] == "standby");
   }
   if (!status["history_error"].is_null())
     out.gauge("history_failing", "1 while history cannot be written.",

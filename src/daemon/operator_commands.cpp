@@ -22,6 +22,12 @@ Mac mac_in(const Json& request) {
   return *phone;
 }
 
+std::string too_many_borders() {
+  return fmt::format(
+      "the district already has {} borders, which is the most, so this uplink is not used until one leaves",
+      mesh::kMaxBorders);
+}
+
 const char* word_for(admin::Hop::Outcome outcome) {
   constexpr std::array kWords{"forwards",        "delivers",   "no_route", "unknown_phone",
                               "stock_neighbour", "phone_gone", "unknown"};
@@ -77,9 +83,8 @@ Time OperatorCommands::poll() {
   if (hold.staged != state.switchover.staged()) admin().switchover.set_staged(hold.staged);
   roster_.poll(os::now());
   past_neighbours_.poll(os::now());
-  if (config_.settings.uplink_preference &&
-      std::exchange(active_, state.border.active()) != state.border.active())
-    os::log_line(active_ ? "this border is now the active one" : "this border now stands by");
+  if (std::exchange(turned_away_, state.border.turned_away()) != state.border.turned_away())
+    os::log_line(turned_away_ ? too_many_borders() : "this border is no longer turned away");
   save_notices();
   return history_ ? history_->poll(os::now()) : kNever;
 }
@@ -126,6 +131,7 @@ void OperatorCommands::add_to_status(Json& status) {
   status["way_out_ipv4"] = word_of(ways.v4);
   status["way_out_ipv6"] = config_.settings.pool.ipv6 ? Json(word_of(ways.v6)) : Json();
   status["uplink_state"] = state.installation.has_uplink ? uplink_word(state.border.role()) : Json();
+  if (state.border.turned_away()) status["faults"].push_back(too_many_borders());
   const HoldWatch::State hold = hold_.look(os::now());
   status["held"] = hold.held;
   status["staged"] = hold.staged.label.empty() ? Json() : Json(hold.staged.label);
@@ -147,7 +153,6 @@ std::optional<Reply> OperatorCommands::on_request(const std::string& command, co
   if (command == "history") return history(request);
   if (command == "forget")
     return once_saved(once(std::string(kEnd)), roster_.forget(request.value("what", "")));
-  if (command == "takeover") return Reply{take_over()};
   if (command == "switch") return switch_all(request);
   if (command == "bans") return Reply{list_bans()};
   if (command == "ban") return ban(request);
@@ -278,13 +283,6 @@ Reply OperatorCommands::history(const Json& request) {
   const std::optional<Ipv4> address = address_in(what);
   if (!address) throw std::invalid_argument(fmt::format(R"("{}" is not a phone's IP address)", what));
   return ask_history(*history_, *address, request);
-}
-
-Answer OperatorCommands::take_over() {
-  if (!admin().border.take_over())
-    throw std::invalid_argument(
-        "only a router with uplink_preference, whose uplink works as well as any other's, can take over");
-  return once(std::string(kEnd));
 }
 
 Reply OperatorCommands::switch_all(const Json& request) {

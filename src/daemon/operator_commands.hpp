@@ -47,7 +47,6 @@ class OperatorCommands {
   Reply history(const Json& request);
   void load_notices(Bytes file);
   void save_notices();
-  Answer take_over();
   Reply switch_all(const Json& request);
 
   const Config& config_;
@@ -59,7 +58,7 @@ class OperatorCommands {
   PastNeighbours past_neighbours_;
   Bans bans_;
   std::optional<History> history_;
-  bool active_ = false;  // as a border, when last logged
+  bool turned_away_ = false;  // as a border, when last logged
   uint64_t notices_seen_ = 0;
   os::Disk::Receipt notices_saved_ = [] { return true; };
 };

@@ -3,7 +3,7 @@
 namespace tidemesh::os {
 namespace {
 
-// In rounds. A later answer is not counted.
+// In rounds. A later answer shows life, but not health.
 constexpr uint16_t kOldestEcho = 4;
 
 }  // namespace
@@ -42,7 +42,7 @@ Time Uplink::poll(Time now) {
   for (Family& family : families_) {
     if (now >= family.due) {
       run_round(family);
-      // However seldom it is checked, one lost ping must not outlast a standby's patience.
+      // However seldom it is checked, one lost ping must not keep a new uplink out of use for long.
       const bool on_trial =
           std::ranges::any_of(family.subjects, [](const Subject& each) { return each.verdict.on_trial(); });
       family.due = now + (on_trial ? std::min(check_.interval, UplinkCheck{}.interval) : check_.interval);
@@ -133,9 +133,8 @@ void Uplink::on_answer(const UplinkProbe::Echo& echo) {
   Subject& subject = family.subjects[echo.subject];
   const uint16_t age = family.round - echo.round;
   const uint16_t missed = family.round - subject.answered;
-  if (age >= missed) return;
-  subject.answered = echo.round;
-  subject.verdict.on_echo();
+  if (age < missed) subject.answered = echo.round;
+  age < missed ? subject.verdict.on_echo() : subject.verdict.on_late_echo();
   tell();
 }
 
@@ -150,14 +149,16 @@ Upstream Uplink::Family::state() const {
   return state;
 }
 
+bool Uplink::Family::silent() const {
+  if (marked) return state() == Upstream::doubtful;
+  return std::ranges::all_of(subjects, [](const Subject& each) { return each.verdict.silent(); });
+}
+
 void Uplink::tell() {
   constexpr std::array kNews{"has failed", "does not answer, and is used only as a last resort", "works"};
-  const auto takes_packets = [](const Family& family) {
-    return !family.marked || family.state() == Upstream::working;
-  };
   Upstreams states{families_.front().state(), families_.back().state()};
-  states.v4_takes_packets = takes_packets(families_.front());
-  states.v6_takes_packets = takes_packets(families_.back());
+  states.v4_silent = families_.front().silent();
+  states.v6_silent = families_.back().silent();
   const Upstreams before = std::exchange(told_, states);
   if (states == before) return;
   for (const Family& family : families_) {

@@ -41,6 +41,7 @@ class Uplink {
 
   struct Family {
     Upstream state() const;
+    bool silent() const;
 
     Prefix source;
     std::vector<Subject> subjects{1};  // one for each next hop at most

@@ -13,9 +13,12 @@ class UplinkVerdict {
   // it can only show life when phones use it, and is given longer.
   void on_round(bool routed, bool pinged = true);
   void on_echo();
+  void on_late_echo() { unheard_ = 0; }
   // Phones have had replies from the internet, or the route is all that is asked for.
   void on_proof();
   Upstream state() const { return state_; }
+  // It used to answer pings, and has given no sign of life for a long while.
+  bool silent() const;
   // It has no route, or one that has only just come and has yet to prove itself.
   bool on_trial() const;
 
@@ -24,7 +27,8 @@ class UplinkVerdict {
 
   Upstream state_ = Upstream::down;
   uint32_t routed_ = 0;                 // rounds since it had no route
-  uint32_t silent_ = 0;                 // since any sign of life
+  uint32_t unproven_ = 0;               // since a prompt sign of life
+  std::optional<uint32_t> unheard_;     // since any, once it has answered a ping
   std::optional<uint32_t> since_echo_;  // since an answer to a ping
   // The rounds between the last few answers, which show a gateway that rations them.
   boost::circular_buffer<uint32_t> gaps_{5};

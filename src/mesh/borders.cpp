@@ -39,8 +39,7 @@ std::vector<Borders::Entry> Borders::list() const {
 
 std::optional<ExitId> Borders::choose(bool v4) const {
   const auto rank = [&](const Entry& entry) {
-    return std::tuple(entry.upstream.of(v4), !entry.upstream.silent(v4), entry.preference,
-                      -int64_t{mesh_.metric(entry.anchor.value())});
+    return std::pair(entry.rank(v4), -int64_t{mesh_.metric(entry.anchor.value())});
   };
   const Entry* best = nullptr;
   for (const Entry& entry : entries_) {
@@ -66,6 +65,8 @@ void Borders::poll() {
   const std::array best{choose(false), choose(true)};
   if (std::exchange(best_, best) == best && !changed) return;
   for (const auto& on_change : watchers_) on_change();
+  // A watcher may have changed this router's own standing.
+  poll();
 }
 
 }  // namespace tidemesh::mesh

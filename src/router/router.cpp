@@ -65,6 +65,7 @@ void Router::reconfigure(Time now, const Settings& settings) {
   parts.context.settings.pool = old.pool;
   parts.context.settings.routes = old.routes;
   parts.speaker.on_settings_changed();
+  parts.admin.border.review();
   if (settings.position != old.position) parts.admin.acquaintances.on_moved();
 }
 

@@ -61,7 +61,6 @@ struct Packet {
 class RecordingHost : public Host, public Forwarding {
  public:
   Forwarding& forwarding() override { return *this; }
-  void open_uplink(bool open) override { uplink_open = open; }
   void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) override {
     outbox.push_back({0, interface, to, Buffer(packet.begin(), packet.end()), urgency});
   }
@@ -91,7 +90,6 @@ class RecordingHost : public Host, public Forwarding {
 
   std::vector<Packet> outbox;
   std::vector<std::string> problems;
-  bool uplink_open = false;
   std::map<Ipv4, Anchor> hosts;
   std::map<Anchor, std::optional<NextHop>> anchors;
   std::map<Prefix, std::optional<NextHop>> prefixes;

@@ -10,7 +10,7 @@ from typing import Callable, Iterator
 
 import pytest
 
-from rig import BUILD, Network, Node, Phone, Router, Transfer, holds_for, wait_for
+from rig import Network, Node, Phone, Router, Transfer, holds_for, wait_for
 from rig.border import FORMER_FIREWALL, POOL6, SERVER, SERVER6, add_border, add_internet
 
 PUBLIC = "198.51.100.1"
@@ -107,47 +107,6 @@ def test_the_last_way_out_is_kept_when_it_answers_no_pings_and_replies_prove_it(
         wait_for("the replies to count", lambda: trusts(border))
 
 
-def test_a_standby_border_waits_then_takes_over_and_keeps_the_traffic(net: Network) -> None:
-    west, middle, east = district = net.line(3)
-    server = add_internet(net)
-    main = add_border(net, server, "main", 1, uplink_preference=200)
-    spare = add_border(net, server, "spare", 3, uplink_preference=100)
-    net.link(main, west)
-    net.link(spare, east)
-    net.start(main, spare, *district)
-
-    def wait_for_roles(*wanted: str) -> None:
-        wait_for(f"the borders to be {wanted}",
-                 lambda: tuple(border.ctl("status")["uplink_state"] for border in [main, spare]) == wanted)
-
-    wait_for_roles("working", "standby")
-    phone = net.phone("phone", west)
-    phone.lease(renew=True)
-    phone.wait_to_ping(SERVER)
-    with Transfer(server, SERVER, phone) as download:
-        assert download.client_seen_as == PUBLIC
-        phone.roam(east)
-        download.wait_for_progress("a walk to the standby's door")
-
-    main.run("ip link set wan0 down")
-    wait_for_roles("down", "working")
-    main.daemon.wait_for_output("now stands by")
-    phone.wait_to_ping(SERVER)
-    with Transfer(server, SERVER, phone) as download:
-        assert download.client_seen_as == "198.51.100.3"
-        main.run("ip link set wan0 up")
-        main.run(f"ip route add default via {SERVER}")
-        phone.roam(west)
-        wait_for_roles("standby", "working")
-        holds_for("the first border stands by", lambda: main.ctl("status")["uplink_state"] == "standby", 7)
-        download.wait_for_progress("the first border's return")
-    assert [row["uplink"] for row in middle.ctl("routers") if row["uplink"]] == ["standby", "working"]
-
-    assert middle.attempt(BUILD / "tidemeshctl", "takeover").returncode == 2
-    main.ctl("takeover")
-    wait_for_roles("working", "standby")
-
-
 @contextlib.contextmanager
 def flow_through_main(phone: Phone, server: Node, host: str) -> Iterator[Callable[[], str | None]]:
     """Gives a function that sends one more datagram each way, and says which source the server saw."""
@@ -172,7 +131,8 @@ def flow_through_main(phone: Phone, server: Node, host: str) -> Iterator[Callabl
 @pytest.mark.parametrize("bridge, host", [
     ("access", SERVER), ("from-lamp", SERVER), ("from-main", SERVER), ("access", "10.9.0.5"),
 ], ids=["access", "from-lamp", "from-main", "private"])
-def test_a_flow_that_came_to_the_standby_by_a_bridge_gets_its_nat(net: Network, bridge: str, host: str) -> None:
+def test_a_flow_that_came_to_a_spare_border_by_a_bridge_gets_its_nat(
+        net: Network, bridge: str, host: str) -> None:
     """With br_netfilter, the firewall sees such a packet before the guard has taken it."""
     server = add_internet(net)
     server.run("ip address add 10.9.0.5/32 dev lo")
@@ -199,14 +159,14 @@ def test_a_flow_that_came_to_the_standby_by_a_bridge_gets_its_nat(net: Network, 
         for _ in range(3):
             seen_as()
         main.run("ip link set wan0 down")
-        assert wait_for("the takeover", lambda: (source := seen_as()) != PUBLIC and source) == "198.51.100.3"
+        assert wait_for("a move", lambda: (source := seen_as()) != PUBLIC and source, 40) == "198.51.100.3"
 
 
 @pytest.mark.parametrize("host, loaded, absent", [
     (SERVER, "before", False), (SERVER, "meanwhile", False), (SERVER, "afresh", False),
     ("10.9.0.5", "before", False), (SERVER, "before", True),
 ], ids=["loaded-before", "loaded-meanwhile", "loaded-afresh", "private", "uplink-absent"])
-def test_a_flow_that_crossed_the_standby_gets_its_nat_after_a_takeover(
+def test_a_flow_that_crossed_a_spare_border_gets_its_nat_once_it_leaves_there(
         net: Network, host: str, loaded: str, absent: bool) -> None:
     server = add_internet(net)
     server.run("ip address add 10.9.0.5/32 dev lo")
@@ -227,7 +187,7 @@ def test_a_flow_that_crossed_the_standby_gets_its_nat_after_a_takeover(
             spare.run("ip link set parked name wan0")
             spare.run("ip link set wan0 up")
             spare.run(f"ip route add default via {SERVER}")
-            wait_for("the standby", lambda: seen_as() and spare.ctl("status")["uplink_state"] == "standby")
+            wait_for("the spare", lambda: seen_as() and spare.ctl("status")["uplink_state"] == "working")
         if loaded != "before":
             for _ in range(3):  # so that a packet comes before the next Hello at least once
                 if loaded == "afresh":
@@ -235,4 +195,4 @@ def test_a_flow_that_crossed_the_standby_gets_its_nat_after_a_takeover(
                 spare.run("nft", "-f", FORMER_FIREWALL)
                 assert wait_for("a packet", seen_as) == PUBLIC
         main.run("ip link set wan0 down")
-        assert wait_for("the takeover", lambda: (source := seen_as()) != PUBLIC and source) == "198.51.100.3"
+        assert wait_for("a move", lambda: (source := seen_as()) != PUBLIC and source, 40) == "198.51.100.3"

@@ -5,11 +5,10 @@
 
 import time
 from dataclasses import dataclass
-from typing import Callable
 
 import pytest
 
-from rig import GATEWAY, Link, Network, Node, Phone, Router, Transfer, holds_for, wait_for
+from rig import Link, Network, Node, Phone, Router, holds_for, wait_for
 from rig.border import POOL6, SECOND_GATEWAY, SERVER, SERVER6, add_border, add_internet, wait_for_state
 
 FAR = "203.0.113.7"  # beyond the provider's gateway
@@ -28,7 +27,7 @@ class District:
 
     def start(self, net: Network) -> Phone:
         net.start(self.main, self.spare, self.lamp)
-        wait_for("the main border to be chosen", lambda: self.roles() == ["working", "standby"])
+        wait_for("both borders to work", lambda: self.roles() == ["working", "working"])
         phone = net.phone("phone", self.lamp)
         phone.lease(renew=True)
         phone.wait_to_ping(FAR)
@@ -68,13 +67,13 @@ def ways_out(router: Router) -> tuple[str, str, str]:
      "ip route add default via 10.7.0.1 metric 20"],
     ["ip route add default via 10.7.0.1 table 7", "ip rule add from 100.64.0.0/14 lookup 7 priority 20000"],
 ], ids=["lost", "outbid", "diverted"])
-def test_the_standby_takes_over_when_phones_have_no_ipv4_route(net: Network, fault: list[str]) -> None:
+def test_the_spare_border_is_used_when_phones_have_no_ipv4_route(net: Network, fault: list[str]) -> None:
     district = two_borders(net)
     add_office(net, district.main)
     phone = district.start(net)
     for command in fault:
         district.main.run(command)
-    wait_for("the takeover", lambda: district.roles() == ["down", "working"])
+    wait_for("the fault to show", lambda: district.roles() == ["down", "working"])
     phone.wait_to_ping(FAR)
     holds_for("the main border stays down", lambda: district.roles() == ["down", "working"], 2)
 
@@ -123,10 +122,10 @@ def test_a_silent_provider_is_noticed_whatever_the_form_of_the_route(net: Networ
     for command in route:
         district.main.run(command)
     phone = district.start(net)
-    holds_for("an idle uplink is trusted", lambda: district.roles() == ["working", "standby"], 2)
+    holds_for("an idle uplink is trusted", lambda: district.roles() == ["working", "working"], 2)
     phone.spawn("traffic", "ping", "-i0.1", FAR)
     Link(district.main, "wan0", district.server, "main").cut()
-    wait_for("the takeover", lambda: district.roles() == ["doubtful", "working"])
+    wait_for("the fault to show", lambda: district.roles() == ["doubtful", "working"])
     phone.wait_to_ping(FAR)
 
 
@@ -231,7 +230,7 @@ def test_a_rule_that_goes_by_the_incoming_interface_is_followed(net: Network,
     phone = district.start(net)
     assert phone.pings(SERVER) and phone.pings(FAR)
     district.main.run("ip rule delete priority 20000")
-    wait_for("the takeover", lambda: district.roles() == ["down", "working"])
+    wait_for("the fault to show", lambda: district.roles() == ["down", "working"])
 
 
 @pytest.mark.parametrize("office", [False, True], ids=["no-other-route", "office"])
@@ -261,27 +260,6 @@ def test_a_rule_that_goes_by_a_firewall_mark_is_followed(net: Network, office: b
     wait_for("the checks to get it too", lambda: ways_out(lamp) == ("working",) * 3)
 
 
-def test_a_standby_that_starts_sends_no_phone_out_by_its_own_uplink(net: Network) -> None:
-    """Its NAT would give the packet another source, and the server's reset would end the connection."""
-    district = two_borders(net)
-    net.give_access(district.spare)
-    phone = district.start(net)
-    phone.roam(district.spare)
-    phone.wait_to_ping(FAR)
-    district.server.nft("add table ip seen\nadd chain ip seen in { type filter hook input priority filter; }\n"
-                        f"add rule ip seen in ip saddr 198.51.100.3 ip daddr {FAR} counter")
-    with district.lamp.paused():  # so that the standby has its uplink before it has a route
-        district.spare.stop()
-        district.spare.run(*district.spare.program, "--clean", "--config", district.spare.configure())
-        district.spare.start()
-        district.spare.daemon.wait_for_output("works for IPv4")
-        wait_for("it to serve the phone alone", lambda: phone.pings(GATEWAY))
-        assert not phone.pings(FAR)
-    phone.wait_to_ping(FAR)
-    assert district.roles() == ["working", "standby"]
-    assert "packets 0 " in district.server.run("nft list table ip seen")
-
-
 def test_a_check_takes_the_route_that_phones_take(net: Network) -> None:
     server = add_internet(net)
     server.run(f"ip address add {FAR}/32 dev lo")
@@ -294,34 +272,6 @@ def test_a_check_takes_the_route_that_phones_take(net: Network) -> None:
         border.run(f"ip {command}")
     net.start(border)
     wait_for("an answer", lambda: str(border.ctl("status")["uplink_state"]) == "working", timeout=5)
-
-
-@pytest.mark.parametrize("end", [Router.stop, Router.kill])
-def test_the_larger_side_keeps_its_border_through_a_restart_at_a_merge(
-        net: Network, end: Callable[[Router], None]) -> None:
-    district = two_borders(net)
-    link = net.links[-2]
-    phone = district.start(net)
-    link.cut()
-    wait_for("the takeover", lambda: district.roles() == ["working", "working"])
-    phone.wait_to_ping(FAR)
-    holds_for("the main border counts its side", lambda: district.roles() == ["working", "working"], 10)
-    with Transfer(district.server, FAR, phone) as download:
-        end(district.spare)
-        link.mend()
-        wait_for("the lamp to meet the main border", lambda: district.main.number("routers") > 1)
-        district.spare.start()
-        district.spare.daemon.wait_for_output("started as")
-        wait_for("the merge", lambda: district.roles() == ["standby", "working"])
-        download.wait_for_progress("the merge")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a standby cannot tell a restart from a split")
-def test_a_slow_restart_between_the_borders_moves_no_traffic(net: Network) -> None:
-    district = two_borders(net)
-    district.start(net)
-    district.lamp.kill()
-    holds_for("the standby waits", lambda: district.roles() == ["working", "standby"], 9)
 
 
 def test_a_border_whose_default_route_is_a_vpn_draws_no_packets(net: Network) -> None:
@@ -363,19 +313,20 @@ def test_no_single_network_decides_about_the_uplink(net: Network, networks: tupl
 
 @pytest.mark.parametrize("family, change", [("-4", "delete default"), ("-6", "delete default"),
                                             ("-4", "replace default via 10.7.0.1")], ids=["4", "6", "office"])
-def test_a_route_for_marked_packets_does_not_outrank_a_doubtful_standby(net: Network, family: str,
-                                                                        change: str) -> None:
-    district, far = beside_a_mute_standby(net, family), FAR if family == "-4" else FAR6
+def test_a_route_for_marked_packets_does_not_outrank_a_doubtful_border(net: Network, family: str,
+                                                                       change: str) -> None:
+    district, far = beside_a_mute_spare(net, family), FAR if family == "-4" else FAR6
     phone = net.phone("phone", district.lamp)
     phone.lease()
     phone.wait_to_ping(far)
     district.main.run(f"ip {family} route {change}")
     district.server.run(f"ip route replace {POOL6} via 2001:db8:ffff::3")
+    district.spare.reload(uplink_check=[FAR6])  # or it could not learn that the prefix has moved
     phone.wait_to_ping(far, timeout=10)
 
 
-def test_a_marked_route_that_phones_packets_take_keeps_its_border_active(net: Network) -> None:
-    district = beside_a_mute_standby(net, "-4")
+def test_a_marked_route_that_phones_packets_take_keeps_its_border_in_use(net: Network) -> None:
+    district = beside_a_mute_spare(net, "-4")
     district.server.nft("add rule inet mute in ip saddr 198.51.100.3 drop")
     district.main.nft("add table ip marks\n"
                       "add chain ip marks in { type filter hook prerouting priority mangle; }\n"
@@ -384,7 +335,7 @@ def test_a_marked_route_that_phones_packets_take_keeps_its_border_active(net: Ne
     district.main.run("ip route delete default")
     phone = net.phone("phone", district.lamp)
     phone.lease()
-    time.sleep(8)  # longer than a takeover, and with no traffic to speak for it
+    time.sleep(8)  # with no traffic to speak for it
     phone.wait_to_ping(FAR)
 
 
@@ -392,8 +343,8 @@ def mac_of(border: Router) -> str:
     return border.run("ip -brief link show dev wan0").split()[2]
 
 
-def beside_a_mute_standby(net: Network, family: str) -> District:
-    """The standby's gateway ignores it in that family. The main border also has a route for marked packets."""
+def beside_a_mute_spare(net: Network, family: str) -> District:
+    """The spare's gateway ignores it in that family. The main border also has a route for marked packets."""
     district = two_borders(net, ipv6=POOL6)
     mute = f"ip saddr 198.51.100.3 ip daddr {SERVER}" if family == "-4" else (
         f"ip6 daddr {SERVER6} icmpv6 type echo-request ether saddr {mac_of(district.spare)}")

@@ -62,7 +62,6 @@ INLINE Outcome forward(__sk_buff* frame, const Packet& packet, __u8 ttl) {
   if (ttl == 0) return {.snag = Snag::out_of_hops};
   Hop hop;
   if (!find_hop(packet, hop)) {
-    if (tables.way_out == WayOut::closed) return {drop(no_route)};
     const int verdict = tables.way_out == WayOut::open ? leave_district(frame, packet) : kNoWay;
     return {verdict, verdict == kNoWay ? Snag::no_route : Snag::none};
   }

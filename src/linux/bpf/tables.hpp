@@ -105,9 +105,8 @@ enum class Reach : __u8 {
 
 // What becomes of a phone's packet that has no route in the mesh.
 enum class WayOut : __u32 {
-  none,    // its sender is told
-  closed,  // it is dropped: the uplink works, but another border's NAT has the connections
-  open,    // it goes to the kernel
+  none,  // its sender is told
+  open,  // it goes to the kernel
 };
 
 // docs/forwarding.md explains each, under the name that Programs::counters gives it.

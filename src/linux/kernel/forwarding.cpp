@@ -70,20 +70,8 @@ void KernelForwarding::forget_prefix(const Prefix& prefix) {
 }
 
 void KernelForwarding::set_uplink(bool working) {
-  uplink_works_ = working;
   parts_.routes.set_uplink(working);
-  publish_way_out();
-}
-
-void KernelForwarding::open_uplink(bool open) {
-  uplink_open_ = open;
-  publish_way_out();
-}
-
-void KernelForwarding::publish_way_out() {
-  using enum bpf::WayOut;
-  const bpf::WayOut working = uplink_open_ ? open : closed;
-  publish(parts_.programs.tables().way_out, uplink_works_ ? working : none);
+  publish(parts_.programs.tables().way_out, working ? bpf::WayOut::open : bpf::WayOut::none);
 }
 
 void KernelForwarding::take_over() {

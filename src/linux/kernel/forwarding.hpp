@@ -46,7 +46,6 @@ class KernelForwarding final : public Forwarding {
     if ((entry & bpf::kLocal) != 0) parts_.restart_file.preserve_use(entry % bpf::kPhones, in_use);
   }
   void take_over() override;
-  void open_uplink(bool open) override;
   void on_authentic(const NextHop& from, bool fresh) override { parts_.next_hops.on_authentic(from, fresh); }
   void pace(const NextHop& to, uint32_t ns_per_byte) override;
   Traffic traffic(const NextHop& to) override;
@@ -61,7 +60,6 @@ class KernelForwarding final : public Forwarding {
  private:
   bool is_management_address(const Prefix& prefix) const;
   bool may_be_routed(const Prefix& prefix) const;
-  void publish_way_out();
   void shape(const NextHop& to);
   void set_host(Ipv4 address, uint16_t entry);
 
@@ -70,8 +68,6 @@ class KernelForwarding final : public Forwarding {
   Shaper shaper_{parts_.netlink, parts_.restart_file.found().has_value()};
   std::optional<Prefix> management_;
   bool taken_over_ = false;
-  bool uplink_works_ = false;
-  bool uplink_open_ = false;
   uint32_t last_phone_ = 0;
   bool overflowed_ = false;
 };

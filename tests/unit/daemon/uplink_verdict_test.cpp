@@ -59,10 +59,32 @@ TEST(UplinkVerdict, ARouteThatReturnsIsUsedAtOnceAndSoonTrustedThoughAnswersAreR
   EXPECT_EQ(run(verdict, 70, 7), 70);
 }
 
-// A standby takes over after 33 rounds of doubt.
-TEST(UplinkVerdict, AtAStartARationIsLearntBeforeAStandbyWouldTakeOver) {
+TEST(UplinkVerdict, AtAStartARationIsSoonLearnt) {
   UplinkVerdict verdict;
   EXPECT_GT(run(verdict, 70, 7), 50);
+}
+
+TEST(UplinkVerdict, OnlyAGatewayThatUsedToAnswerCanFallSilent) {
+  UplinkVerdict verdict;
+  run(verdict, 10, 0, true);
+  run(verdict, 100, 0);
+  EXPECT_FALSE(verdict.silent());
+  run(verdict, 20, 1);
+  run(verdict, 12, 0);
+  EXPECT_FALSE(verdict.silent());
+  run(verdict, 1, 0);
+  EXPECT_TRUE(verdict.silent());
+}
+
+TEST(UplinkVerdict, OneLateAnswerOrReplyEndsASilenceButNotTheDoubt) {
+  for (const auto sign : {&UplinkVerdict::on_late_echo, &UplinkVerdict::on_proof}) {
+    UplinkVerdict verdict;
+    run(verdict, 20, 1);
+    run(verdict, 100, 0);
+    (verdict.*sign)();
+    EXPECT_FALSE(verdict.silent());
+    EXPECT_EQ(verdict.state(), Upstream::doubtful);
+  }
 }
 
 TEST(UplinkVerdict, WithNothingToPingOnlyRecentRepliesAreProof) {

@@ -1,4 +1,4 @@
-"""A standby border passes phones' packets on, whatever routes it has for itself."""
+"""A border with a lower preference passes phones' packets on, whatever routes it has for itself."""
 
 import pytest
 
@@ -10,7 +10,7 @@ from test_way_out import add_office
 
 
 @pytest.mark.parametrize("suppressed", [False, True])
-def test_ipv6_crosses_a_standby_with_a_default_route_on_its_lan(net: Network, suppressed: bool) -> None:
+def test_ipv6_crosses_a_spare_border_with_a_default_route_on_its_lan(net: Network, suppressed: bool) -> None:
     server = add_internet(net)
     ip(server, f"address add {PUBLIC6} dev lo")
     main = add_border(net, server, "main", 1, uplink_preference=200, ipv6=POOL6)
