@@ -169,11 +169,11 @@ class Importer {
       for (const RouterIndex end : link.ends) ++degrees[end];
     }
     for (const auto& [id, index] : names_) {
-      if (degrees[index] <= babel::kMaxNeighbours) continue;
+      if (degrees[index] <= babel::kMaxNeighboursOnInterface) continue;
       throw BadInput(
           fmt::format("node {} has {} links, and a router keeps at most {} neighbours; split it into several "
                       "nodes, or leave out some of its links",
-                      id, degrees[index], babel::kMaxNeighbours));
+                      id, degrees[index], babel::kMaxNeighboursOnInterface));
     }
   }
 

@@ -37,6 +37,9 @@ struct Link {
 };
 
 struct Row {
+  // A router with more sends the rest in further rows, which have no health.
+  static constexpr size_t kMostLinks = 64;
+
   uint32_t hardware = 0;  // as RouterId::hardware
   std::string name;
   std::optional<Position> position;

@@ -1,5 +1,7 @@
 #include "babel/advertiser.hpp"
 
+#include <utility>
+
 namespace tidemesh::babel {
 namespace {
 
@@ -45,13 +47,23 @@ bool Advertiser::wants_route(const Destination& destination) const {
   return !destination.advertised.retraction() && !next_hop;
 }
 
+void Advertiser::set_marks(Index index, Marks fresh) {
+  if (index >= marks_.size()) marks_.resize(index + 1);
+  const Marks old = std::exchange(marks_[index], fresh);
+  Destination& destination = table_[index];
+  destination.unsettled += (fresh.told || fresh.dirty ? 1 : 0) - (old.told || old.dirty ? 1 : 0);
+  destination.queued += (fresh.urgent || fresh.bulk ? 1 : 0) - (old.urgent || old.bulk ? 1 : 0);
+}
+
 void Advertiser::offer(Index index, bool urgent) {
   const Destination& destination = table_[index];
-  if (wants_route(destination) || (destination.told & only(neighbour_.id)) != 0) enqueue(index, urgent);
+  if (wants_route(destination) || marks(index).told) enqueue(index, urgent);
 }
 
 void Advertiser::answer(Index index) {
-  table_[index].told |= only(neighbour_.id);
+  Marks fresh = marks(index);
+  fresh.told = true;
+  set_marks(index, fresh);
   enqueue(index, true);
 }
 
@@ -63,17 +75,13 @@ void Advertiser::offer_all() {
 }
 
 void Advertiser::enqueue(Index index, bool urgent) {
-  Destination& destination = table_[index];
-  const NeighbourSet bit = only(neighbour_.id);
-  if (urgent && (destination.urgent & bit) == 0) {
-    // A default route carries everyone's traffic, so it waits for no host route.
-    urgent_.insert(destination.prefix.length == 0 ? urgent_.begin() : urgent_.end(), index);
-    destination.urgent |= bit;
-  } else if (!urgent && (destination.bulk & bit) == 0) {
-    bulk_.push_back(index);
-    destination.bulk |= bit;
-  }
-  destination.dirty |= bit;
+  const Marks old = marks(index);
+  // A default route carries everyone's traffic, so it waits for no host route.
+  if (urgent && !old.urgent)
+    urgent_.insert(table_[index].prefix.length == 0 ? urgent_.begin() : urgent_.end(), index);
+  if (!urgent && !old.bulk) bulk_.push_back(index);
+  set_marks(index,
+            {.told = old.told, .dirty = true, .urgent = old.urgent || urgent, .bulk = old.bulk || !urgent});
 }
 
 void Advertiser::request(const SeqnoRequest& request) {
@@ -89,13 +97,7 @@ void Advertiser::abandon() {
   for (const Batch& batch : in_flight_) {
     for (const Index index : batch.destinations) --table_[index].in_flight;
   }
-  table_.for_each([&](Index index) {
-    Destination& destination = table_[index];
-    for (NeighbourSet* set :
-         {&destination.told, &destination.dirty, &destination.urgent, &destination.bulk}) {
-      *set &= ~only(neighbour_.id);
-    }
-  });
+  table_.for_each([&](Index index) { set_marks(index, {}); });
 }
 
 bool Advertiser::admit(const AckRequest& request) {
@@ -197,7 +199,6 @@ void Advertiser::write_batch(Writer& out) {
 }
 
 void Advertiser::write_updates(Writer& out, size_t room, Batch& batch) {
-  const NeighbourSet bit = only(neighbour_.id);
   std::optional<RouterId> origin;
   while (out.size() < room && !(urgent_.empty() && bulk_.empty())) {
     const bool urgent = !urgent_.empty();
@@ -206,9 +207,11 @@ void Advertiser::write_updates(Writer& out, size_t room, Batch& batch) {
     queue.pop_front();
     Destination& destination = table_[index];
     const bool finite = wants_route(destination);
-    const bool owed = (destination.dirty & bit) != 0 && (finite || (destination.told & bit) != 0);
-    (urgent ? destination.urgent : destination.bulk) &= ~bit;
-    destination.dirty &= ~bit;
+    const Marks old = marks(index);
+    const bool owed = old.dirty && (finite || old.told);
+    set_marks(
+        index,
+        {.told = owed ? finite : old.told, .urgent = old.urgent && !urgent, .bulk = old.bulk && urgent});
     if (!owed) {
       settled_(index);
       continue;
@@ -217,7 +220,6 @@ void Advertiser::write_updates(Writer& out, size_t room, Batch& batch) {
     write(out, Update{.prefix = destination.prefix,
                       .distance = finite ? destination.advertised : Distance{},
                       .interval = interval_});
-    destination.told = finite ? destination.told | bit : destination.told & ~bit;
     ++destination.in_flight;
     batch.destinations.push_back(index);
   }

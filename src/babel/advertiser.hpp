@@ -47,6 +47,16 @@ class Advertiser {
     std::vector<Index> destinations;
   };
 
+  // How one destination stands with this neighbour.
+  struct Marks {
+    bool told : 1 = false;    // it may hold a route through this router
+    bool dirty : 1 = false;   // it is owed an update
+    bool urgent : 1 = false;  // the destination is in that queue
+    bool bulk : 1 = false;
+  };
+
+  Marks marks(Index index) const { return index < marks_.size() ? marks_[index] : Marks{}; }
+  void set_marks(Index index, Marks fresh);
   bool wants_route(const Destination& destination) const;
   void enqueue(Index index, bool urgent);
   void requeue_lost();
@@ -63,6 +73,7 @@ class Advertiser {
   TokenBucket bytes_;
   TokenBucket packets_;
 
+  std::vector<Marks> marks_;  // by destination
   // A destination may be in a queue and no longer dirty, or in both queues.
   std::deque<Index> urgent_;
   std::deque<Index> bulk_;

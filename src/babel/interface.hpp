@@ -13,6 +13,14 @@ using Chunks = std::vector<Buffer>;
 // A mesh interface that is up: packs chunks into packets, and puts a Hello in each multicast one.
 class Interface {
  public:
+  // Of its neighbours, while they are being counted.
+  struct Tally {
+    size_t present = 0;
+    size_t up = 0;
+    size_t overdue = 0;
+    Duration queue{};
+  };
+
   Interface(Context& context, Nonces& nonces, InterfaceId id, const Ipv6& address);
 
   InterfaceId id() const { return id_; }
@@ -27,11 +35,13 @@ class Interface {
   // Goes with every Hello once this interface's address is heard as a sender's, to show whose packet that is.
   std::optional<Identity> signature;
   Chunks multicast;
+  uint64_t last_multicast = 0;  // the number of the last that was queued here
   Urgency multicast_urgency = Urgency::routine;
   Time hello_due;
   Time eager_until;  // Hellos go twice as often, so that the neighbours measure their links sooner
   Timing timing;
   Airtime airtime;
+  Tally tally;
 
  private:
   Context& context_;

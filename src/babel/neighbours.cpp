@@ -70,29 +70,26 @@ Neighbours::Neighbours(Context& context, Observer& observer, const Key& entropy)
           .id = context.id, .tag = tag_of(context.settings), .version = kWireVersion, .features = kFeatures},
       last_run_(context.now) {}
 
-void Neighbours::on_settings_changed() {
-  for (Interface& interface : interfaces_) review(interface);
-}
+void Neighbours::on_settings_changed() { review_interfaces(); }
 
 // Fits the timers and the budget to the routers that share the radio.
-void Neighbours::review(Interface& interface) {
+void Neighbours::review_interfaces() {
   const Time now = context_.now;
-  size_t present = 0;
-  size_t up = 0;
-  size_t overdue = 0;
-  Duration queue{};
   for (const Neighbour& neighbour : table_) {
-    if (neighbour.interface != &interface) continue;
-    present += now < neighbour.last_packet + kSessionHold ? 1 : 0;
-    up += neighbour.up() ? 1 : 0;
-    overdue += neighbour.link.overdue(now) ? 1 : 0;
-    queue = std::max(queue, neighbour.link.queue(now));
+    Interface::Tally& tally = neighbour.interface->tally;
+    tally.present += now < neighbour.last_packet + kSessionHold ? 1 : 0;
+    tally.up += neighbour.up() ? 1 : 0;
+    tally.overdue += neighbour.link.overdue(now) ? 1 : 0;
+    tally.queue = std::max(tally.queue, neighbour.link.queue(now));
   }
-  interface.timing = Timing::of(context_.settings.link_kbps, present);
-  interface.timing.grace = grace();
-  interface.timing.queue = queue;
-  interface.airtime.configure(context_.settings.link_kbps, present);
-  if (interface.airtime.on_overdue(overdue, up)) context_.count("babel_backoffs");
+  for (Interface& interface : interfaces_) {
+    const Interface::Tally tally = std::exchange(interface.tally, {});
+    interface.timing = Timing::of(context_.settings.link_kbps, tally.present);
+    interface.timing.grace = grace();
+    interface.timing.queue = tally.queue;
+    interface.airtime.configure(context_.settings.link_kbps, tally.present);
+    if (interface.airtime.on_overdue(tally.overdue, tally.up)) context_.count("babel_backoffs");
+  }
 }
 
 void Neighbours::on_interface(InterfaceId id, const std::optional<Ipv6>& address) {
@@ -101,7 +98,8 @@ void Neighbours::on_interface(InterfaceId id, const std::optional<Ipv6>& address
   forget_if([&](const Neighbour& neighbour) { return neighbour.at.interface == id; });
   interfaces_.remove_if([&](const Interface& interface) { return interface.id() == id; });
   if (!address) return;
-  review(interfaces_.emplace_back(context_, nonces_, id, *address));
+  interfaces_.emplace_back(context_, nonces_, id, *address);
+  review_interfaces();
   if (retracting_until_ == kNever) retracting_until_ = context_.now + kRetractionTime;
 }
 
@@ -257,15 +255,19 @@ Neighbour* Neighbours::find_or_add(const NextHop& at, Interface& interface) {
   for (Neighbour& neighbour : table_) {
     if (neighbour.at == at) return &neighbour;
   }
-  if (table_.size() == kMaxNeighbours) {
+  const auto full = [&] {
+    return table_.size() == kMaxNeighbours ||
+           std::cmp_equal(std::ranges::count(table_, &interface, &Neighbour::interface),
+                          kMaxNeighboursOnInterface);
+  };
+  if (full()) {
     forget_if([&](const Neighbour& old) { return !old.up() && context_.now - old.link.heard() > 1s; });
   }
-  const auto free = std::ranges::find(by_id_, nullptr);
-  if (free == by_id_.end()) {
+  if (full()) {
     note_stranger(at, "babel_neighbours_full", "too many neighbours");
     return nullptr;
   }
-  const auto id = static_cast<NeighbourId>(free - by_id_.begin());
+  const auto id = static_cast<NeighbourId>(std::ranges::find(by_id_, nullptr) - by_id_.begin());
   // A neighbour's routes to phones go stale within seconds.
   const Duration hold = context_.settings.routes == RouteMode::plain ? 0s : kSessionHold;
   table_.push_back({.id = id,
@@ -273,7 +275,7 @@ Neighbour* Neighbours::find_or_add(const NextHop& at, Interface& interface) {
                     .interface = &interface,
                     .link = Link(interface.timing, sessions_, hold, context_.now),
                     .met = context_.now});
-  return *free = &table_.back();
+  return by_id_[id] = &table_.back();
 }
 
 void Neighbours::read_identity(Neighbour& neighbour, Time arrived, const Identity& identity) {
@@ -381,7 +383,7 @@ void Neighbours::doubt(Neighbour& neighbour, bool unanswered) {
 }
 
 void Neighbours::doubt(NeighbourId id, bool unanswered) {
-  if (Neighbour* neighbour = by_id_.at(id)) doubt(*neighbour, unanswered);
+  if (Neighbour* neighbour = by_id_[id]) doubt(*neighbour, unanswered);
 }
 
 bool Neighbours::confirm(NeighbourId id) {
@@ -389,7 +391,7 @@ bool Neighbours::confirm(NeighbourId id) {
   constexpr double kNearlyClean = 0.9;
   // Less than it takes another router to suspect a link.
   constexpr Duration kJustNow = 20ms;
-  Neighbour& neighbour = *by_id_.at(id);
+  Neighbour& neighbour = *by_id_[id];
   if (!neighbour.tidemesh || delivery_of(neighbour.link.txcost()) >= kNearlyClean ||
       context_.now < neighbour.last_packet + kJustNow)
     return true;
@@ -399,11 +401,11 @@ bool Neighbours::confirm(NeighbourId id) {
 }
 
 void Neighbours::doubt_long_frames(NeighbourId id) {
-  if (Neighbour* neighbour = by_id_.at(id)) neighbour->link.gauge(Gauge::kMessage).doubt(context_.now);
+  if (Neighbour* neighbour = by_id_[id]) neighbour->link.gauge(Gauge::kMessage).doubt(context_.now);
 }
 
 void Neighbours::on_carried(NeighbourId id) {
-  if (Neighbour* neighbour = by_id_.at(id)) neighbour->link.on_carried(context_.now);
+  if (Neighbour* neighbour = by_id_[id]) neighbour->link.on_carried(context_.now);
 }
 
 void Neighbours::on_unanswered(const NextHop& to, bool stopped) {
@@ -440,13 +442,13 @@ void Neighbours::poll() {
   }
   if (!housekeeping) return;
   housekeeping_due_ = now + kHousekeeping;
-  for (Interface& interface : interfaces_) review(interface);
+  review_interfaces();
   forget_if([&](const Neighbour& old) { return !old.up() && now - old.last_packet > kNeighbourMemory; });
   std::erase_if(strangers_, [&](const Stranger& old) { return now - old.heard > kStrangerMemory; });
 }
 
 void Neighbours::send(NeighbourId id, Buffer chunk) {
-  Neighbour* neighbour = by_id_.at(id);
+  Neighbour* neighbour = by_id_[id];
   if (!neighbour) return;
   // Bulk is paced by the link's loss.
   Time& eager_until = neighbour->interface->eager_until;
@@ -455,11 +457,11 @@ void Neighbours::send(NeighbourId id, Buffer chunk) {
 }
 
 void Neighbours::multicast(const Buffer& chunk, Urgency urgency) {
-  for (Interface& interface : interfaces_) {
-    const bool wanted = std::ranges::any_of(table_, [&](const Neighbour& neighbour) {
-      return neighbour.up() && neighbour.tidemesh && neighbour.at.interface == interface.id();
-    });
-    if (!wanted) continue;
+  ++multicasts_;
+  for (const Neighbour& neighbour : table_) {
+    Interface& interface = *neighbour.interface;
+    if (!neighbour.up() || !neighbour.tidemesh) continue;
+    if (std::exchange(interface.last_multicast, multicasts_) == multicasts_) continue;
     enqueue(interface.multicast, chunk);
     interface.multicast_urgency = std::max(interface.multicast_urgency, urgency);
   }

@@ -5,6 +5,7 @@
 
 #include "babel/interface.hpp"
 #include "babel/link.hpp"
+#include "babel/per_neighbour.hpp"
 #include "babel/speaker.hpp"
 
 namespace tidemesh::babel {
@@ -76,7 +77,7 @@ class Neighbours {
   Duration grace() const { return lateness_.grace(context_.now); }
   bool meeting() const;
   std::vector<RouterId> opening() const;
-  const Neighbour* find(NeighbourId id) const { return by_id_.at(id); }
+  const Neighbour* find(NeighbourId id) const { return by_id_[id]; }
   std::vector<NeighbourView> views() const;
 
  private:
@@ -99,7 +100,7 @@ class Neighbours {
   void read_link_tlvs(Neighbour& neighbour, Time arrived, const Ipv6& self, const std::vector<Tlv>& tlvs);
   void read_identity(Neighbour& neighbour, Time arrived, const Identity& identity);
   void notice_stall();
-  void review(Interface& interface);
+  void review_interfaces();
   void doubt(Neighbour& neighbour, bool unanswered);
   void close(Neighbour& neighbour);
   void forget_if(const std::function<bool(const Neighbour&)>& unwanted);
@@ -122,12 +123,13 @@ class Neighbours {
   Lateness lateness_;
   // Each daemon starts elsewhere, or it could take an echo of the last one's session for its own.
   uint32_t sessions_ = mix(context_.id.value) >> 33;
+  uint64_t multicasts_ = 0;
   Time last_run_;
   Time housekeeping_due_ = Time::min();
   Time retracting_until_ = kNever;
   std::list<Interface> interfaces_;
   std::list<Neighbour> table_;
-  std::array<Neighbour*, kMaxNeighbours> by_id_{};
+  PerNeighbour<Neighbour*> by_id_;
   std::vector<Stranger> strangers_;
 };
 

@@ -392,14 +392,14 @@ void PrefixRoutes::advertise(Index index, RouterId origin, Distance distance, bo
 // A lost prefix stays unreachable until no neighbour can still be routing it through us (§3.5.4).
 void PrefixRoutes::settle(Index index) {
   Destination& destination = table_[index];
-  if (destination.told != 0 || destination.dirty != 0 || destination.in_flight != 0) return;
+  if (destination.unsettled != 0 || destination.in_flight != 0) return;
   if (destination.installed == Installed::unreachable && destination.routes.empty()) {
     destination.installed = Installed::nothing;
     context_.host.forwarding().forget_prefix(destination.prefix);
   }
   const bool needed = destination.local || destination.installed == Installed::trail ||
                       destination.request_planned || !destination.routes.empty() ||
-                      !destination.sources.empty() || (destination.urgent | destination.bulk) != 0;
+                      !destination.sources.empty() || destination.queued != 0;
   if (!needed) table_.erase(index);
 }
 

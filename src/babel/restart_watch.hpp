@@ -21,12 +21,11 @@ class RestartWatch {
   // Any id but a continuation is that of a router with none of the old feasibility distances.
   void on_up(NeighbourId neighbour, RouterId id) {
     // It may come by another link, or get another number once an interface has been down.
-    for (size_t each = 0; each < slots_.size(); ++each) {
-      const Slot& old = slots_[each];
+    for (const auto& [each, old] : slots_) {
       const bool replaced = each == neighbour || old.id.hardware() == id.hardware();
       if (old.absent && replaced && !id.continues(old.id)) give_up(each);
     }
-    Slot& slot = slots_.at(neighbour);
+    Slot& slot = slots_[neighbour];
     slot.id = id;
     slot.absent = false;
     slot.wait.cancel();
@@ -52,7 +51,7 @@ class RestartWatch {
 
   Context& context_;
   const std::function<void(NeighbourId)> on_gone_;
-  std::array<Slot, kMaxNeighbours> slots_;
+  std::map<NeighbourId, Slot> slots_;
 };
 
 }  // namespace tidemesh::babel

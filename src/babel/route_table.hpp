@@ -8,10 +8,6 @@
 
 namespace tidemesh::babel {
 
-// One bit for each NeighbourId.
-using NeighbourSet = uint64_t;
-constexpr NeighbourSet only(NeighbourId neighbour) { return NeighbourSet{1} << neighbour; }
-
 // Whole seconds since this router started: enough for the slow timers, in half the space of a Time.
 using Uptime = uint32_t;
 inline constexpr Uptime kForever = 0xffffffff;
@@ -61,13 +57,11 @@ struct Destination {
   bool request_planned = false;
   uint16_t forwarded_seqno = 0;
   uint16_t in_flight = 0;  // updates that await an acknowledgment
+  uint8_t unsettled = 0;   // how many neighbours may hold a route through this router, or are owed an update
+  uint8_t queued = 0;      // and in how many neighbours' queues it stands
   RouterId origin;         // as advertised, with the distance
   Distance advertised;
   Time forwarded_at = Time::min();
-  NeighbourSet told = 0;    // those that may hold a route through this router
-  NeighbourSet dirty = 0;   // those that are owed an update
-  NeighbourSet urgent = 0;  // those in whose urgent queue, or bulk queue, it stands
-  NeighbourSet bulk = 0;
   std::vector<Route> routes;
   std::vector<Source> sources;
 };

@@ -10,7 +10,9 @@ namespace tidemesh::babel {
 
 // Small and dense. A number is reused only after on_neighbour_down.
 using NeighbourId = uint8_t;
-inline constexpr size_t kMaxNeighbours = 64;
+inline constexpr size_t kMaxNeighbours = 255;
+// A radio's timers and budget are made for no larger crowd.
+inline constexpr size_t kMaxNeighboursOnInterface = 64;
 
 inline constexpr uint16_t kInfinity = 0xffff;
 // Above the metric of any real path.

@@ -115,21 +115,23 @@ std::shared_ptr<const Roster::List> Roster::list() {
   review_forgotten();
   auto list = std::make_shared<List>(List{.asked = in_seconds(wall_time_of(view.asked))});
   std::map<uint32_t, size_t> answers;
-  std::map<uint32_t, std::vector<admin::Link>> last_links;
+  std::map<uint32_t, std::vector<admin::Link>> other_links;
   for (const Row& row : view.rows) {
     if (row.health) ++answers[row.hardware];
-    if (!row.health) std::ranges::copy(row.links, std::back_inserter(last_links[row.hardware]));
+    if (!row.health) std::ranges::copy(row.links, std::back_inserter(other_links[row.hardware]));
   }
   for (const Row& row : view.rows) {
-    if (row.health)
-      list->entries.push_back(
-          {row, true, list->asked - Seconds(row.seconds), list->asked, answers[row.hardware] > 1});
+    if (!row.health) continue;
+    list->entries.push_back(
+        {row, true, list->asked - Seconds(row.seconds), list->asked, answers[row.hardware] > 1});
+    if (row.links.size() == Row::kMostLinks)
+      std::ranges::copy(other_links[row.hardware], std::back_inserter(list->entries.back().row.links));
   }
   for (const auto& [hardware, known] : memory_) {
     list->ids.insert(hardware);
     if (answers.contains(hardware)) continue;
     const Row row{
-        .hardware = hardware, .name = known.name, .position = known.position, .links = last_links[hardware]};
+        .hardware = hardware, .name = known.name, .position = known.position, .links = other_links[hardware]};
     list->entries.push_back({row, view.routed.contains(hardware), known.down_since, known.last_seen});
   }
   // The lease file has the ids of routers that nobody here has been asked about.

@@ -105,9 +105,9 @@ class Flood {
   mesh::Mesh& mesh_;
   OnBehind on_behind_;
   std::vector<NeighbourId> open_;
-  std::array<Time, babel::kMaxNeighbours> opened_{};             // or resumed
-  std::array<std::vector<Heard>, babel::kMaxNeighbours> heard_;  // by anchor
-  std::vector<Progress> progress_;                               // by anchor
+  babel::PerNeighbour<Time> opened_{};             // or resumed
+  babel::PerNeighbour<std::vector<Heard>> heard_;  // by anchor
+  std::vector<Progress> progress_;                 // by anchor
   std::array<Queue, kLanes.size()> queues_;
   std::array<Lane, kLanes.size()> order_ = kClaimsFirst;  // in the next batch
   Vouching vouching_;

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "babel/per_neighbour.hpp"
 #include "mesh/mesh.hpp"
 #include "table/codec.hpp"
 
@@ -39,7 +40,7 @@ class Vouching {
   std::function<void(Anchor)> on_healed_;
   std::map<Anchor, Mark> limits_;
   Timer heal_;
-  std::array<std::vector<Mark>, babel::kMaxNeighbours> by_;  // by anchor
+  babel::PerNeighbour<std::vector<Mark>> by_;  // by anchor
 };
 
 }  // namespace tidemesh::table

@@ -7,17 +7,17 @@
 // What is around a packet: its link-layer header, its length, and the interfaces.
 namespace tidemesh::bpf {
 
-INLINE const MeshInterface* mesh_interface(__u32 index) {
-  for (const MeshInterface& interface : tables.mesh) {
-    if (interface.index == index) return &interface;
+enum Medium : int { not_mesh, mesh_tunnel, mesh_ethernet };
+
+// Not inlined, so that the verifier walks the loop once.
+extern "C" __attribute__((noinline)) int medium_of(__u32 index) {
+  for (__u32 i = 0; i < kMeshInterfaces && i < tables.mesh_count; ++i) {
+    if (tables.mesh[i].index == index) return tables.mesh[i].ethernet != 0 ? mesh_ethernet : mesh_tunnel;
   }
-  return nullptr;
+  return not_mesh;
 }
 
-INLINE bool is_ethernet(__sk_buff* frame) {
-  const MeshInterface* interface = mesh_interface(frame->ifindex);
-  return interface == nullptr || interface->ethernet != 0;
-}
+INLINE bool is_ethernet(__sk_buff* frame) { return medium_of(frame->ifindex) != mesh_tunnel; }
 
 // Where the packet starts in a tunnel's frame. Multipoint GRE, for one, leaves its outer headers before it.
 INLINE __u32 offset_in_tunnel(__sk_buff* frame) {

@@ -17,7 +17,7 @@ MAP(hosts, BPF_MAP_TYPE_ARRAY, BPF_F_MMAPABLE, 1, __u32, HostGroup);
 MAP(prefixes, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kPrefixes, Destination, __u8);
 // Routers' lasting ids, to their anchors.
 MAP(routers, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kAnchors, __u32, __u16);
-MAP(own_addresses, BPF_MAP_TYPE_HASH, 0, kOwnAddresses, Address, __u8);
+MAP(own_addresses, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kOwnAddresses, Address, __u8);
 MAP(networks, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kNetworks, PrefixKey, Reach);
 // MAC addresses, in the form of Tables::phones.
 MAP(bans, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kBans, __u64, __u8);

@@ -82,7 +82,7 @@ extern "C" SECTION("tc") int mesh_out(__sk_buff* frame) {
   // A path can be longer than the usual TTL of 64, so a packet gets a new one as it enters the mesh. Those
   // under 32 are left for traceroute. One has already been taken off.
   const __u32 from = frame->ingress_ifindex;
-  if (packet.ttl < 31 || (from != 0 && mesh_interface(from) != nullptr)) return kPass;
+  if (packet.ttl < 31 || (from != 0 && medium_of(from) != not_mesh)) return kPass;
   const bool own = from == 0 && (packet.is_icmp_error(frame) || index_of(packet, packet.source) == kOutbound);
   if ((from != 0 && from == tables.access) || to_phone || to_management(packet) || own)
     packet.set_ttl(frame, offset, kMeshTtl);

@@ -7,7 +7,7 @@
 // The memory that the daemon shares with its BPF programs. Both compilers read this file.
 namespace tidemesh::bpf {
 
-inline constexpr __u32 kMeshInterfaces = 16;
+inline constexpr __u32 kMeshInterfaces = 255;
 inline constexpr __u32 kHops = 256;
 inline constexpr __u32 kAnchors = 16384;
 inline constexpr __u32 kPhones = 8192;
@@ -17,7 +17,7 @@ inline constexpr __u32 kSenders = 128;
 inline constexpr __u32 kStations = 512;
 inline constexpr __u32 kTalkers = 1024;
 inline constexpr __u32 kOpenPorts = 9;
-inline constexpr __u32 kOwnAddresses = 256;
+inline constexpr __u32 kOwnAddresses = 1024;
 inline constexpr __u32 kNetworks = 256;
 inline constexpr __u32 kErrorShares = 64;
 inline constexpr __u32 kRecentExits = 512;
@@ -146,6 +146,7 @@ struct Tables {
   __u8 hub_mac[6];
   __u16 in_charge;  // so that the routes here are the ones to follow
   __u16 open_ports[kOpenPorts];
+  __u32 mesh_count;
   MeshInterface mesh[kMeshInterfaces];
   __u64 drops[drop_kinds];
   __u64 replies[2];  // from the internet to phones: IPv6, then IPv4

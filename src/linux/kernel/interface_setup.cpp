@@ -208,6 +208,7 @@ void InterfaceSetup::list_mesh_links() {
     if (link != nullptr) publish(listed.ethernet, link->mac ? 1 : 0);
     publish(listed.index, link != nullptr ? link->index : 0);
   }
+  publish(kernel_.programs.tables().mesh_count, roles_.mesh.size());
 }
 
 // An interface that cannot be guarded must carry no phone, and only one that is down carries none.

@@ -5,11 +5,14 @@ namespace {
 
 // A MAC address that fresh packets still come from is not given up for another.
 constexpr Duration kMacHold = 5s;
+// As long as the core waits before it gives a silent neighbour's place to another.
+constexpr Duration kSilent = 1s;
 
 }  // namespace
 
 void NextHops::set_link(InterfaceId interface, const std::optional<MeshLink>& link) {
-  links_.at(interface) = link;
+  if (interface >= links_.size()) links_.resize(interface + 1);
+  links_[interface] = link;
   for (Entry& entry : entries_) {
     if (entry.hop.interface != interface) continue;
     entry.mac.reset();
@@ -98,9 +101,10 @@ NextHops::Entry& NextHops::find_or_add(const NextHop& hop) {
   if (entries_.size() < bpf::kHops - 1) {
     found = entries_.emplace(entries_.end());
   } else {
-    // The core has far fewer neighbours than this, and hears each of them often, so no route uses this one.
-    found = std::ranges::min_element(entries_, {},
-                                     [](const Entry& old) { return std::pair(old.routed, old.heard); });
+    // The core has no more neighbours than this, and hears each of them often, so no route uses this one.
+    found = std::ranges::min_element(entries_, {}, [lately = now() - kSilent](const Entry& old) {
+      return std::tuple(old.heard > lately, old.routed, old.heard);
+    });
     close(*found);
     tables_.outlets[place_of(*found)] = {};
     if (const auto& old = link(found->hop.interface))

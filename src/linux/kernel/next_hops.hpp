@@ -22,7 +22,9 @@ class NextHops {
       : netlink_(netlink), programs_(programs), tables_(programs.tables()) {}
 
   void set_link(InterfaceId interface, const std::optional<MeshLink>& link);
-  const std::optional<MeshLink>& link(InterfaceId interface) const { return links_.at(interface); }
+  std::optional<MeshLink> link(InterfaceId interface) const {
+    return interface < links_.size() ? links_[interface] : std::nullopt;
+  }
   std::optional<InterfaceId> interface_at(int index) const;
 
   bool knows(int link, const Ipv6& address) const;
@@ -67,7 +69,7 @@ class NextHops {
   Netlink& netlink_;
   Programs& programs_;
   bpf::Tables& tables_;
-  std::array<std::optional<MeshLink>, bpf::kMeshInterfaces> links_;
+  std::vector<std::optional<MeshLink>> links_;  // up to the last that has been set
   struct {
     Time arrived;
     uint32_t label = 0;

@@ -260,10 +260,10 @@ TEST(Neighbours, AHubDoesNotTakeItsOwnChecksForAFullChannel) {
 }
 
 TEST(Neighbours, ACrowdedRadioHoldsItsLimitSteadily) {
-  Net net(babel::kMaxNeighbours + 7);
+  Net net(babel::kMaxNeighboursOnInterface + 7);
   for (size_t i = 1; i < net.size(); ++i) net.link(0, i, {.loss = 0.3, .jitter = 20ms});
   net.run(1min);
-  EXPECT_EQ(net[0].up.size(), babel::kMaxNeighbours);
+  EXPECT_EQ(net[0].up.size(), babel::kMaxNeighboursOnInterface);
   EXPECT_EQ(net[0].downs, 0);
   EXPECT_GT(net.context(0).counters["babel_neighbours_full"], 0);
   EXPECT_LT(net.wire(0, 1).bytes, 60 * 250000 * 0.01);
