@@ -47,6 +47,7 @@ class Chains {
   void to_district();
   void input();
   void input_from_district();
+  void own_errors();
   void translate();
   void leaving();
   void leaving_check();
@@ -82,6 +83,7 @@ Chains::Chains(const Settings& settings, const std::string& uplink, const Border
   chain("forward", &Chains::forward);
   chain("input_from_district", &Chains::input_from_district);
   chain("input", &Chains::input);
+  chain("own_errors", &Chains::own_errors);
   chain("translate", &Chains::translate);
   chain("leaving_check", &Chains::leaving_check);
   chain("leaving", &Chains::leaving);
@@ -206,6 +208,17 @@ void Chains::input_from_district() {
   accept_for_resolvers();
   for (const uint16_t port : policy_.open_ports) rule("meta l4proto {{ 6, 17 }} th dport {0} accept", port);
   rule("counter drop comment \"for the border itself\"");
+}
+
+// An error about a packet that the border could not forward for the district comes from the gateway's
+// address, as every router's does. That also leads it to the hub, if the provider's subnet overlaps the pool.
+void Chains::own_errors() {
+  rule("type route hook output priority mangle");
+  rule("icmp type destination-unreachable icmp code port-unreachable accept");
+  rule(
+      "icmp type {{ destination-unreachable, time-exceeded }} ct direction reply ip daddr {{ {0}, {1} }} ip "
+      "saddr set {2}",
+      to_string(settings_.pool.ipv4), to_string(kBesidePool), to_string(settings_.pool.gateway()));
 }
 
 // The first NAT that takes a connection keeps it, so this comes after the operator's own.

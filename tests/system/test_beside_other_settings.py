@@ -223,14 +223,18 @@ def test_a_router_speaks_to_another_from_its_management_address(net: Network) ->
     assert f"src {own} " in first.run(f"ip route get {other}")
 
 
-@known_issue("a guard is a filter, and only a running daemon puts it back")
-def test_a_guard_cannot_be_removed_while_no_daemon_runs(net: Network) -> None:
+def test_a_guard_that_was_removed_while_no_daemon_ran_is_back_once_one_starts(net: Network) -> None:
     _, border, lamp = district(net)
     net.start(border, lamp)
     phone = served_phone(net, lamp)
     assert " bpf " in first_filter(lamp, "br-guest")
     lamp.stop()
     lamp.run("tc qdisc delete dev br-guest clsact")
+    with listening(lamp, GATEWAY, CLOSED) as closed:
+        knock(phone, GATEWAY, CLOSED)
+        assert heard(closed, 3)
+    lamp.start()
+    lamp.wait_ready()
     with listening(lamp, GATEWAY, CLOSED) as closed:
         knock(phone, GATEWAY, CLOSED)
         assert not heard(closed, 3)

@@ -135,8 +135,7 @@ def test_a_phone_in_the_providers_subnet_is_answered_by_the_border_and_its_lan(n
     wait_for("the rules to go", lambda: "192.168" not in border.run("ip rule"), timeout=10)
 
 
-@pytest.mark.parametrize("sender", ["lamppost", pytest.param("phone", marks=known_issue(
-    "the border's error comes from the uplink's address, and so leaves by the uplink"))])
+@pytest.mark.parametrize("sender", ["lamppost", "phone"])
 def test_a_narrow_uplink_is_learnt_of_though_the_provider_has_the_gateways_address(net: Network,
                                                                                    sender: str) -> None:
     provider, _, lamp, phone = phone_in_providers_subnet(net, "100.64.0")

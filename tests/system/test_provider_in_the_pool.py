@@ -4,8 +4,8 @@ import pytest
 
 from rig import GATEWAY, Network, Node, Router, Transfer
 from rig.border import SERVER, wait_for_state
-from test_beside_other_settings import ip, known_issue, wait_for_looks
-from test_border_firewall import on_both_kernels
+from test_beside_other_settings import ip, wait_for_looks
+from test_border_firewall import assert_refused, on_both_kernels
 
 VIA_GATEWAY = f"route add default via {GATEWAY} dev wan0"
 UPLINKS = {
@@ -25,10 +25,10 @@ def behind_carrier(net: Network, gateway: str, access: bool = False) -> tuple[No
     return provider, border, lamp
 
 
-@pytest.mark.parametrize("access", [False, True], ids=["alone", "with-phones"])
-@pytest.mark.parametrize("form, when", [
-    *[(form, "before") for form in UPLINKS], ("subnet", "later"), ("host-route", "later"), ("peer", "later"),
-    pytest.param("onlink", "later", marks=known_issue("the kernel takes no address of its own as `onlink`"))])
+@pytest.mark.parametrize("when", ["before", "later"])
+@pytest.mark.parametrize("form, access", [
+    *[pytest.param(form, False, id=f"{form}-alone") for form in UPLINKS],
+    *[pytest.param(form, True, id=f"{form}-with-phones") for form in UPLINKS if form != "onlink"]])
 def test_a_provider_may_have_the_gateways_address(net: Network, form: str, when: str, access: bool) -> None:
     provider, border, lamp = behind_carrier(net, f"{GATEWAY}/10", access)
     if when == "later":
@@ -46,6 +46,16 @@ def test_a_provider_may_have_the_gateways_address(net: Network, form: str, when:
     ip(provider, "neighbour flush dev eth0")
     border.wait_to_ping(SERVER, timeout=5)
     assert phone.pings(GATEWAY)
+
+
+def test_an_onlink_route_by_the_gateways_address_is_refused_on_a_border_with_phones(net: Network) -> None:
+    """It would go with the link, and the kernel takes no address of its own as `onlink`."""
+    _, border, _ = behind_carrier(net, f"{GATEWAY}/10", access=True)
+    ip(border, *UPLINKS["onlink"])
+    assert_refused(border, f"add a route to {GATEWAY} by wan0, and leave onlink out")
+    ip(border, "route delete default", f"route add {GATEWAY} dev wan0", VIA_GATEWAY)
+    net.start(border)
+    wait_for_state(border, timeout=15)
 
 
 def test_the_route_by_a_provider_with_the_gateways_address_can_be_put_back(net: Network) -> None:

@@ -346,22 +346,20 @@ void InterfaceSetup::let_answers_in(const Link& link) {
 }
 
 // For those that the programs hand to the kernel. With link scope, the gateway's address is picked for
-// errors about them, and for nothing else. A provider's gateway that has the same address needs it more.
+// errors about them, and for nothing else. A provider's gateway that has the same address needs it more,
+// and a border may get one at any time. So there the firewall gives errors their source.
 void InterfaceSetup::take_packets_in(const Link& hub) {
   forward_any_path(hub);
   set(hub, "ipv6", "forwarding", "1");
   set(hub, "ipv4", "accept_local", "1");  // errors for the internet come from the gateway's address
   const Prefix gateway = Prefix::of(kernel_.pool.gateway(), 32);
   const Link* uplink = find(roles_.uplink);
-  bool in_the_way = provider_has_gateway_;
-  for (const LinkAddress& own : addresses_) {
-    if (!own.address.v4 || own.address == gateway) continue;
-    const bool in_subnet = Prefix::of(own.address.ipv4(), own.subnet_length).contains(gateway);
-    if (!in_subnet && !is_neighbour_on(netlink_, own.link, gateway)) continue;
-    in_the_way = true;
-    provider_has_gateway_ |= !in_subnet && uplink != nullptr && own.link == uplink->index;
-  }
-  if (!in_the_way) ensure_address(hub, gateway, 32, RT_SCOPE_LINK);
+  const bool in_the_way = std::ranges::any_of(addresses_, [&](const LinkAddress& own) {
+    return own.address.v4 && own.address != gateway &&
+           (Prefix::of(own.address.ipv4(), own.subnet_length).contains(gateway) ||
+            is_neighbour_on(netlink_, own.link, gateway));
+  });
+  if (!in_the_way && roles_.uplink.empty()) ensure_address(hub, gateway, 32, RT_SCOPE_LINK);
   // The access interface has it all the same, so the provider's ARP would seem to come from this router.
   if (in_the_way && uplink != nullptr && !roles_.access.empty()) set(*uplink, "ipv4", "accept_local", "1");
 }

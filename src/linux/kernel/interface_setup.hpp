@@ -84,8 +84,6 @@ class InterfaceSetup {
   Outcome outcome_;
   std::vector<LinkAddress> addresses_;
   int access_before_ = 0;
-  // It outlasts the provider's route, which the kernel would not take back while the address is the hub's.
-  bool provider_has_gateway_ = false;
   std::set<std::string> failed_;  // the names of this look's steps
   // The interfaces that this look and the last have set up. 0 stands for all.
   std::set<int> set_up_;

@@ -83,7 +83,9 @@ void read_others_rules(Netlink& netlink, const Pool& pool, const Roles& roles, S
 }
 
 // The routes tell more than the addresses: one from DHCPv6 has no subnet, and gets it by an advertisement.
-void read_uplink(Netlink& netlink, const Pool& pool, int uplink, Surroundings& found) {
+void read_uplink(Netlink& netlink, const Pool& pool, const Roles& roles, Surroundings& found) {
+  const int uplink = if_nametoindex(roles.uplink.c_str());
+  bool by_own_address = false;
   std::set<Prefix> own;
   std::set<Prefix> on_link;
   netlink.dump<rtmsg>(RTM_GETROUTE, [&](const rtmsg& route, const Attributes& attributes) {
@@ -95,10 +97,18 @@ void read_uplink(Netlink& netlink, const Pool& pool, int uplink, Surroundings& f
     if (taken && pool.ipv4.contains(to) && to.ipv4() != pool.gateway() &&
         found.own_in_pool.size() < kMostSurroundings)
       found.own_in_pool.insert(to);
+    by_own_address |= (route.rtm_flags & RTNH_F_ONLINK) != 0 && !roles.access.empty() &&
+                      attributes.prefix(RTA_GATEWAY, route.rtm_family, 32) == Prefix::of(pool.gateway(), 32);
     // A VPN's two halves of the internet are no subnets.
     const bool direct = attributes.bytes(RTA_GATEWAY).empty() && attributes.bytes(RTA_VIA).empty();
     if (route.rtm_type == RTN_UNICAST && by_uplink && direct && to.length >= 8) on_link.insert(to);
   });
+  if (by_own_address) {
+    found.faults.push_back(
+        fmt::format("the onlink route via {0} could never be added again, since {1} has that address too; "
+                    "add a route to {0} by {2}, and leave onlink out",
+                    to_string(pool.gateway()), roles.access, roles.uplink));
+  }
   std::erase_if(on_link, [&](const Prefix& subnet) {
     return std::ranges::none_of(own, [&](const Prefix& address) { return subnet.contains(address); });
   });
@@ -115,7 +125,7 @@ void read_uplink(Netlink& netlink, const Pool& pool, int uplink, Surroundings& f
 Surroundings read_surroundings(Netlink& netlink, const Pool& pool, const Roles& roles) {
   Surroundings found;
   read_others_rules(netlink, pool, roles, found);
-  if (!roles.uplink.empty()) read_uplink(netlink, pool, if_nametoindex(roles.uplink.c_str()), found);
+  if (!roles.uplink.empty()) read_uplink(netlink, pool, roles, found);
   return found;
 }
 
