@@ -34,7 +34,7 @@ names the interface, so a lamppost's default route, blackhole or `prohibit` rule
 
 ## Found and left
 
-The first four are [known issues](../docs/known-issues.md), each with a test that is expected to fail.
+The first four were [mended later](#mended-later), the flush by [a copy of the table](firewall-and-flush.md).
 
 - `gretap` over a narrow path. Its frames need the MAC address that the programs chose, which `bpf_redirect_neigh` would look up again.
 - IPv6 fragments that come in by a mesh interface that is a bridge, with `br_netfilter`. Its ports have no program. They passed in 0.4.0.
@@ -42,6 +42,13 @@ The first four are [known issues](../docs/known-issues.md), each with a test tha
 - Phones in a provider's subnet that holds the gateway's address get no errors from a border with no `access`.
 - The one phone that has the border's own address gets no answers from the border's networks. The manual now says so.
 - A host on a lamppost's own network reaches phones and the border's LAN by IPv6, as in 0.4.0. The manual now says so. The lamppost's firewall does see those packets.
+
+## Mended later
+
+- **Errors in the provider's subnet, and `onlink`,** had one cause. A border's hub held the gateway's address only so that errors would come from it. While it did, the kernel refused an `onlink` route by a provider with
+  that address, and while it did not, errors left by the uplink. Now the firewall sets their source, and the hub never has it. `access` must still hold it, or no resolver could bind to it, so there `onlink` is refused at the start.
+- **A guard that root removes while no daemon runs** is now a stated limit. A `tcx` attachment would outlast `tc qdisc delete`, but not an interface that is made anew, nor the time from a boot to the daemon's start. It also has
+  [the costs found before](forwarding-in-bpf.md#what-was-given-up).
 
 ## What held
 

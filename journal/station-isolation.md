@@ -20,6 +20,17 @@ These were weighed by what hostapd and the kernel offer. Only the last was built
 hostapd's answers name no command, and the kernel drops some while the daemon is stalled. So counting them would go wrong for good. `GET_CONFIG` goes first instead, since no other answer looks like its own.
 `UPDATE_BEACON` fails while a radio changes channel, so stations are thrown off only after four refusals, a second apart.
 
+## A second reader's trials
+
+On real daemons and mac80211, stations stayed apart through hostapd's `DISABLE` and `ENABLE`, its `RELOAD`, a hairpin port, and a port that left its bridge and returned. One bridge with the mesh and the
+guests in two VLANs of one trunk worked too. These did not:
+
+| Finding | Now |
+|---|---|
+| Beneath `access`, a bridge with no `vlan_filtering` sent every phone's packets out of all its ports, since it never learnt the gateway's MAC address. | The bridge is given that address. |
+| A mesh VLAN made on `access`, or a mesh interface left in a bridge, found no neighbour and gave no cause. With `access` on a bridge's port, the gateway answered no ping. | Refused. To let tagged frames past the guard would let a phone into the mesh's VLAN. |
+| Made-up MAC addresses got 256 more firm leases after each restart. | The manual says so. A walk to the next router gains as much, and a lease does not record whether hostapd listed its phone. |
+
 ## What is left
 
 hostapd ignores the driver's answer to the setting, so its "OK" does not show that a driver obeys. Stations that connect within a second of the last time it was told can reach each other for the rest of that second, if hostapd was reloaded in between.

@@ -6,10 +6,12 @@ import time
 
 import pytest
 
-from rig import BUILD, GATEWAY, Network, Node, Phone, Router, wait_for
+from rig import BUILD, GATEWAY, GATEWAY_MAC, Network, Node, Phone, Router, wait_for
 from rig.packets import Capture, udp_packet
 from rig.station import EVERYONE
 from rig.wifi import Town
+from test_beside_other_settings import ip
+from test_border_firewall import assert_refused, wait_for_fault
 
 
 def plug_in(net: Network, router: Router, port: str, name: str) -> Phone:
@@ -76,6 +78,42 @@ def test_the_ports_of_a_bridge_beneath_a_macvlan_are_isolated(net: Network) -> N
     assert not is_heard(phone, other)
     phone.lease()
     phone.wait_to_ping(other.lease())
+
+
+@pytest.mark.radio
+def test_a_plain_bridge_beneath_the_guests_vlan_does_not_flood_their_packets(net: Network) -> None:
+    router, _ = net.line(2)
+    phone, desk = plug_in(net, router, "lan0", "phone"), plug_in(net, router, "lan1", "desk")
+    ip(phone, "link set wlan0 down", "link set wlan0 name cable", "link set cable up",
+       "link add link cable name wlan0 up type vlan id 20")
+    ip(router, "link add link br-guest name guests up type vlan id 20")
+    router.settings.update(access="guests", hostapd=[])
+    net.start(router)
+    phone.lease()
+    phone.wait_to_ping(GATEWAY)
+    at_router, at_desk = Capture(router, "guests"), Capture(desk)
+    Capture(phone).send(GATEWAY_MAC, phone.mac, *udp_packet(phone.address, "192.0.2.1", b"private"))
+    at_router.wait_for(b"private")
+    assert not at_desk.received(b"private")
+
+    router.stop()
+    router.run(BUILD / "tidemeshd", "--config", router.configure(), "--clean")
+    assert GATEWAY_MAC not in router.run("bridge fdb")
+
+
+@pytest.mark.parametrize("change, cause", [
+    ("link set to-r1 master br-guest", "to-r1 is a port of the bridge br-guest"),
+    ("link add link br-guest name second type macvlan", "second is made on br-guest"),
+], ids=["port-of-a-bridge", "made-on-access"])
+def test_a_mesh_interface_that_no_frame_could_reach_is_refused_or_a_fault(
+        net: Network, change: str, cause: str) -> None:
+    router, _ = net.line(2)
+    router.mesh.append("second")
+    net.start(router)
+    ip(router, change)
+    wait_for_fault(router, cause)
+    router.stop()
+    assert_refused(router, cause)
 
 
 @pytest.mark.parametrize(("port", "setting"), [("wlan2", "proxy_arp_wifi"), ("wlan1", "proxy_arp"),

@@ -255,8 +255,8 @@ def test_a_resolver_on_the_borders_lan_can_answer_and_do_nothing_else(net: Netwo
         phone.wait_to_ping(f"{start}53")
         assert_only_open_port(phone, lan, f"{start}53", port=53)
     border.reload(inbound_from=["tidemesh0"])  # so that only the guard stands in the way
-    wait_for("the table and its copy to follow",
-             lambda: border.run("nft list ruleset").count('iifname "tidemesh0" accept') == 2)
+    wait_for("the table and its copy to follow", lambda: all(
+        'iifname "tidemesh0" accept' in table for table in border.run("nft list ruleset").split("\ntable ")))
     views = [Capture(phone), Capture(server, "eth0")]
     for source, port, destination, payload in [
             ("192.168.1.53", 54, phone.address, b"refuse"), ("192.168.1.54", 53, phone.address, b"refuse"),

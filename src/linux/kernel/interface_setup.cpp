@@ -241,6 +241,10 @@ void InterfaceSetup::guard_access() {
   }
   // A radio's own address is its BSSID, which must differ from router to router.
   link->is_bridge ? undo_.set_mac(*link, kGatewayMac) : undo_.add_mac(*link, kGatewayMac);
+  // A bridge that did not know the address would send phones' frames out of all its ports.
+  for (const Link& beneath : links_beneath(state().links, *link)) {
+    if (beneath.is_bridge) undo_.add_mac(beneath, kGatewayMac);
+  }
   outcome_.state.access = link->index;
 }
 

@@ -67,6 +67,16 @@ std::vector<Link> read_links(Netlink& netlink) {
   return links;
 }
 
+std::vector<Link> links_beneath(const std::vector<Link>& links, const Link& link) {
+  std::vector<Link> found;
+  for (int index = link.beneath; found.size() < links.size(); index = found.back().beneath) {
+    const auto beneath = std::ranges::find(links, index, &Link::index);
+    if (beneath == links.end()) break;
+    found.push_back(*beneath);
+  }
+  return found;
+}
+
 std::vector<LinkAddress> read_addresses(Netlink& netlink) {
   std::vector<LinkAddress> addresses;
   const auto add = [&](const ifaddrmsg& header, const Attributes& attributes) {

@@ -48,6 +48,8 @@ std::vector<Link> read_links(Netlink& netlink);
 std::vector<LinkAddress> read_addresses(Netlink& netlink);
 std::vector<Neighbour> read_neighbours(Netlink& netlink);
 const Link* find_link(const std::vector<Link>& links, const std::string& name);
+// What a VLAN or a macvlan is made on, and what that is made on in turn.
+std::vector<Link> links_beneath(const std::vector<Link>& links, const Link& link);
 bool has_address(const std::vector<LinkAddress>& addresses, int link, const Prefix& address);
 
 Request change_link(int index);

@@ -120,11 +120,31 @@ void read_uplink(Netlink& netlink, const Pool& pool, const Roles& roles, Surroun
   found.uplink_subnets = std::move(on_link);
 }
 
+// Roles that no frame could reach.
+void read_stacking(Netlink& netlink, const Roles& roles, Surroundings& found) {
+  const std::vector<Link> links = read_links(netlink);
+  for (const Link& link : links) {
+    if (link.name != roles.access && link.name != roles.uplink &&
+        std::ranges::count(roles.mesh, link.name) == 0)
+      continue;
+    if (const auto bridge = std::ranges::find(links, link.bridge, &Link::index); bridge != links.end()) {
+      found.faults.push_back(fmt::format(
+          "{} is a port of the bridge {}, which takes its frames; take it out, or name the bridge", link.name,
+          bridge->name));
+    } else if (std::ranges::count(links_beneath(links, link), roles.access, &Link::name) != 0) {
+      found.faults.push_back(fmt::format(
+          "{} is made on {}, where every frame counts as a phone's; give the phones a VLAN of their own",
+          link.name, roles.access));
+    }
+  }
+}
+
 }  // namespace
 
 Surroundings read_surroundings(Netlink& netlink, const Pool& pool, const Roles& roles) {
   Surroundings found;
   read_others_rules(netlink, pool, roles, found);
+  read_stacking(netlink, roles, found);
   if (!roles.uplink.empty()) read_uplink(netlink, pool, roles, found);
   return found;
 }
