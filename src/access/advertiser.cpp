@@ -145,7 +145,7 @@ void Advertiser::ask_for_prefix(Mac mac) {
   const Ipv6 gateway = context_.settings.pool.gateway6();
   const std::array route{
       PrefixInformation{.prefix = Prefix::of(gateway, 64), .valid = 1min, .on_link = true}};
-  context_.host.send_access(router_advertisement(context_.settings, mac, route));
+  context_.host.send_access(router_advertisement(context_.settings, mac, route, context_.host.phones_mtu()));
   context_.host.send_access(echo_request(mac, gateway));
 }
 
@@ -259,7 +259,8 @@ void Advertiser::advertise(Mac mac, const Phone& phone, const std::optional<Held
       prefixes.push_back({.prefix = prefix});
   }
   context_.count("nd_router_advertisements");
-  context_.host.send_access(router_advertisement(context_.settings, mac, prefixes));
+  context_.host.send_access(
+      router_advertisement(context_.settings, mac, prefixes, context_.host.phones_mtu()));
 }
 
 // A DHCP client renews with half of its lease left, so only a phone without one gets down to two fifths.

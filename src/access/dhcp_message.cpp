@@ -19,6 +19,7 @@ enum Option : uint8_t {
   kSubnetMask = 1,
   kRouter = 3,
   kDns = 6,
+  kInterfaceMtu = 26,
   kRequestedAddress = 50,
   kLeaseTime = 51,
   kOverload = 52,
@@ -155,7 +156,10 @@ Buffer dhcp_frame(const Settings& settings, const DhcpMessage& asked, const Dhcp
   if (!asked.client_id.empty()) put_option(out, kClientId, asked.client_id);
   if (ack && asked.type == DhcpType::discover) put_option(out, kRapidCommit, Bytes{});
   if (reply.yiaddr) put_lease(out, reply.lease);
-  if (reply.type != DhcpType::nak) put_configuration(out, settings, asked.max_size);
+  if (reply.type != DhcpType::nak) {
+    if (reply.mtu) out.u8(kInterfaceMtu).u8(2).u16(*reply.mtu);
+    put_configuration(out, settings, asked.max_size);
+  }
   out.u8(kEnd);
   out.zeros(kMinMessage - std::min(kMinMessage, out.size()));
   return udp_frame(asked.chaddr, gateway, kDhcpServerPort, destination(asked, reply), kDhcpClientPort,

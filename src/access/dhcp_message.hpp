@@ -32,6 +32,7 @@ struct DhcpReply {
   DhcpType type{};
   std::optional<Ipv4> yiaddr;  // with `lease`
   Seconds lease{};
+  std::optional<uint16_t> mtu;
 };
 
 // The whole Ethernet frame.

@@ -147,7 +147,8 @@ std::optional<Ipv4> DhcpServer::named_by(const DhcpMessage& message) const {
   return if_leasable(message.ciaddr ? message.ciaddr : message.requested);
 }
 
-void DhcpServer::send(const DhcpMessage& asked, const DhcpReply& reply, std::string_view counter) {
+void DhcpServer::send(const DhcpMessage& asked, DhcpReply reply, std::string_view counter) {
+  reply.mtu = context_.host.phones_mtu();
   context_.count(counter);
   context_.host.send_access(dhcp_frame(context_.settings, asked, reply));
 }

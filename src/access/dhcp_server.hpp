@@ -47,7 +47,7 @@ class DhcpServer {
   const Exchange* find(Mac phone) const;
   std::optional<Ipv4> if_leasable(std::optional<Ipv4> address) const;
   std::optional<Ipv4> named_by(const DhcpMessage& message) const;
-  void send(const DhcpMessage& asked, const DhcpReply& reply, std::string_view counter);
+  void send(const DhcpMessage& asked, DhcpReply reply, std::string_view counter);
 
   Context& context_;
   Server::Authority& authority_;

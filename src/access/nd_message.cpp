@@ -21,6 +21,7 @@ enum Option : uint8_t {
   kSourceLinkAddress = 1,
   kTargetLinkAddress = 2,
   kPrefixInformation = 3,
+  kMtu = 5,
   kRdnss = 25,
   kCaptivePortal = 37,
 };
@@ -59,8 +60,8 @@ std::optional<NdMessage> parse_nd(const Ipv6& from, const Ipv6& to, uint8_t hop_
   return parsed;
 }
 
-Buffer router_advertisement(const Settings& settings, Mac phone,
-                            std::span<const PrefixInformation> prefixes) {
+Buffer router_advertisement(const Settings& settings, Mac phone, std::span<const PrefixInformation> prefixes,
+                            std::optional<uint16_t> mtu) {
   // The router lifetime is never zero: after that, Android may accept no IPv6 router until it reconnects.
   Writer out = icmpv6_header(Icmpv6Type::router_advertisement);
   out.u8(kHopLimit).u8(0).u16(kAdvertisedLifetime.count()).zeros(8);
@@ -71,6 +72,7 @@ Buffer router_advertisement(const Settings& settings, Mac phone,
     value.u32(valid.count()).u32(preferred.count());
     put_option(out, kPrefixInformation, value.zeros(4).put(prefix.bytes).bytes());
   }
+  if (mtu) put_option(out, kMtu, Writer().zeros(2).u32(*mtu).bytes());
   if (!settings.dns6.empty()) {
     Writer value;
     value.zeros(2).u32(kAdvertisedLifetime.count());

@@ -35,7 +35,8 @@ struct PrefixInformation {
 inline constexpr Seconds kAdvertisedLifetime = 1h;
 
 // Whole Ethernet frames, from the gateway.
-Buffer router_advertisement(const Settings& settings, Mac phone, std::span<const PrefixInformation> prefixes);
+Buffer router_advertisement(const Settings& settings, Mac phone, std::span<const PrefixInformation> prefixes,
+                            std::optional<uint16_t> mtu);
 Buffer neighbour_advertisement(Mac phone, const Ipv6& solicitor, const Ipv6& target = kGatewayLinkLocal);
 Buffer neighbour_solicitation(Mac phone, const Ipv6& target);
 Buffer echo_request(Mac phone, const Ipv6& from = kGatewayLinkLocal);

@@ -115,6 +115,8 @@ class Host {
   // One whole Ethernet frame.
   virtual void send_access(Bytes frame) = 0;
   virtual void deauthenticate(Mac phone) = 0;
+  // The longest packet that phones are asked to send, if there is a limit.
+  virtual std::optional<uint16_t> phones_mtu() const { return std::nullopt; }
   // Sends on the packets that the phone missed (see roaming::ReplayBuffer), and gives their number.
   virtual size_t replay(const Departure& departure, const NextHop& via) = 0;
   // The phone at that address has just come from a router that may do so (see bpf::Arrivals).

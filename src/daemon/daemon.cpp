@@ -72,7 +72,8 @@ Daemon::Daemon(const Hold& hold, Config config)
       identity_(config_.state_dir, config_.interfaces.mesh, all_links(), disk_),
       control_(std::in_place, loop_, config_, identity_.hardware()),
       kernel_(config_.settings.pool, keep_in_memory(undo_path(config_)),
-              restarts_gracefully(config_) ? keep_in_memory(restart_path(config_)) : ""),
+              restarts_gracefully(config_) ? keep_in_memory(restart_path(config_)) : "",
+              !config_.interfaces.uplink.empty()),
       interfaces_(config_.interfaces, loop_, kernel_, *this),
       mesh_(babel_port_, loop_, kernel_.netlink, kernel_.next_hops,
             [this](Time arrived, const NextHop& from, const Ipv6& to, Bytes packet) {
@@ -80,6 +81,8 @@ Daemon::Daemon(const Hold& hold, Config config)
             }),
       alerts_(loop_, kernel_.programs, kernel_.next_hops,
               [this](const NextHop& to, bool stopped) { router_->on_unanswered(os::now(), to, stopped); }),
+      guesses_(loop_, kernel_,
+               [this](const UnsurePacket& packet) { router_->on_unsure_packet(os::now(), packet); }),
       access_points_(
           loop_, config_.control_socket + ".h",
           [this](Time arrived, Mac phone, StationEvent event) { on_station(arrived, phone, event); }) {
@@ -263,6 +266,7 @@ void Daemon::on_mesh_link(InterfaceId interface, const std::optional<os::MeshLin
 
 void Daemon::on_links() {
   identity_.on_links(interfaces_.links());
+  guesses_.follow_hub();
   if (access_) {
     access_->set_link(interfaces_.access());
     replayer_.set_link(interfaces_.access());

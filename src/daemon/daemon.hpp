@@ -6,6 +6,7 @@
 #include "daemon/supervisor.hpp"
 #include "linux/access_points.hpp"
 #include "linux/access_socket.hpp"
+#include "linux/guesses.hpp"
 #include "linux/kernel/alerts.hpp"
 #include "linux/mesh_socket.hpp"
 #include "linux/replayer.hpp"
@@ -26,10 +27,12 @@ class Daemon final : Host, os::Interfaces::Listener {
   void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) override;
   void send_access(Bytes frame) override;
   void deauthenticate(Mac phone) override;
+  std::optional<uint16_t> phones_mtu() const override { return interfaces_.surroundings().phones_mtu; }
   size_t replay(const Departure& departure, const NextHop& via) override {
     return replayer_.replay(departure, via);
   }
   void expect_replay(Ipv4 address) override { replayer_.expect(address); }
+  void send_again(Bytes packet) override { guesses_.send_again(packet); }
   void save(Bytes bytes, bool replace) override { store_.save(bytes, replace); }
   void report(const Event& event) override;
   uint8_t title_to_id() const override { return id_outdated() ? 0 : identity_.title(); }
@@ -76,6 +79,7 @@ class Daemon final : Host, os::Interfaces::Listener {
   os::Interfaces interfaces_;
   os::MeshSocket mesh_;
   os::Alerts alerts_;
+  os::Guesses guesses_;
   std::optional<os::AccessSocket> access_;
   os::Replayer replayer_{kernel_};
   std::optional<os::Uplink> uplink_;

@@ -42,6 +42,7 @@ class Chains {
   void for_each_family(const Prefixes& prefixes, std::string_view form);
 
   void arriving();
+  void clamp();
   void forward();
   void from_district();
   void to_district();
@@ -78,6 +79,7 @@ Chains::Chains(const Settings& settings, const std::string& uplink, const Border
   if (policy.nat) stood_in_for_ = surroundings.own_in_pool;
   if (stood_in_for_.contains(check_sources_[0])) check_sources_[0] = stand_in_for(check_sources_[0]);
   chain("arriving", &Chains::arriving);
+  chain("clamp", &Chains::clamp);
   chain("from_district", &Chains::from_district);
   chain("to_district", &Chains::to_district);
   chain("forward", &Chains::forward);
@@ -136,8 +138,15 @@ void Chains::forward() {
   rule("counter drop comment \"unasked, for another network\"");
 }
 
-// Many servers never hear "packet too big", so both ends are told at the start what the path carries.
-constexpr const char* kClampSegments = "tcp flags & (syn | rst) == syn tcp option maxseg size set rt mtu";
+constexpr const char* kClampSegments = "tcp flags & (syn | rst) == syn jump clamp";
+
+// Many servers never hear "packet too big", and iPhones take no MTU from DHCP. So both ends are told at the
+// start what the path carries.
+void Chains::clamp() {
+  rule("tcp option maxseg size set rt mtu");
+  rule("meta nfproto ipv4 tcp option maxseg size set {0}", surroundings_.phones_mtu - 40);
+  rule("meta nfproto ipv6 tcp option maxseg size set {0}", surroundings_.phones_mtu - 60);
+}
 
 void Chains::from_district() {
   rule(kClampSegments);

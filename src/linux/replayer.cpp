@@ -3,20 +3,10 @@
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
 
+#include "linux/io/offloads.hpp"
+
 namespace tidemesh::os {
 namespace {
-
-// The kernel's virtio_net_hdr, whose own header is not valid C++. It comes before each frame, and says what
-// work was left to the hardware. Without it, a packet whose checksum was never finished could not be sent
-// again.
-struct Offloads {
-  uint8_t flags;
-  uint8_t gso_type;
-  uint16_t header_length;
-  uint16_t gso_size;
-  uint16_t checksum_start;
-  uint16_t checksum_offset;
-};
 
 // A busy daemon wakes for nearly every copy, and a read at each wake would be a system call for each.
 constexpr uint32_t kBatch = 24;

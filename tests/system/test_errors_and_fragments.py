@@ -11,7 +11,8 @@ import pytest
 from rig import GATEWAY, GATEWAY_MAC, Capture, Network, Node, Phone, Router, wait_for
 from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
 from rig.packets import udp_packet
-from test_guards_fail_closed import GATEWAY6, family_of, served_phone
+from rig.providers import connect
+from test_guards_fail_closed import GATEWAY6, served_phone
 
 NARROW = 1300
 IP_MTU_DISCOVER, IP_PMTUDISC_OMIT = 10, 5
@@ -47,19 +48,6 @@ def street(net: Network, offloads: bool = False) -> Street:
     return made
 
 
-def connect(made: Street, address: str) -> tuple[socket.socket, socket.socket]:
-    """The phone's end and the server's."""
-    with made.server.socket(family_of(address)) as listener:
-        listener.bind((address, 0))
-        listener.listen()
-        near = made.phone.socket(family_of(address))
-        near.settimeout(10)
-        near.connect(listener.getsockname())
-        far, _ = listener.accept()
-    far.settimeout(10)
-    return near, far
-
-
 def assert_crosses(sender: socket.socket, receiver: socket.socket) -> None:
     data = os.urandom(30_000)
     sender.sendall(data)
@@ -76,7 +64,7 @@ def count(node: Node, name: str) -> int:
 @pytest.mark.parametrize("download", [True, False], ids=["download", "upload"])
 def test_tcp_learns_the_paths_mtu(net: Network, address: str, download: bool, offloads: bool) -> None:
     made = street(net, offloads)
-    near, far = connect(made, address)
+    near, far = connect(made.server, address, made.phone)
     with near, far:
         sender, receiver = (far, near) if download else (near, far)
         assert_crosses(sender, receiver)
@@ -86,7 +74,7 @@ def test_tcp_learns_the_paths_mtu(net: Network, address: str, download: bool, of
 @with_either_checksum
 def test_tcp_that_may_be_fragmented_needs_no_error(net: Network, offloads: bool) -> None:
     made = street(net, offloads)
-    near, far = connect(made, SERVER)
+    near, far = connect(made.server, SERVER, made.phone)
     with near, far:
         for sender, receiver in [(far, near), (near, far)]:
             sender.setsockopt(socket.IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_OMIT)

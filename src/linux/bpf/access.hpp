@@ -72,13 +72,14 @@ extern "C" SECTION("tc") int access_in(__sk_buff* frame) {
   const __u32 peer = index_of(packet, packet.destination);
   if (peer == kOutbound) return drop(management);
   if (tables.isolate_phones != 0 && peer != kOutside && peer != kGateway) return drop(isolated);
+  if (packet.wrapped) return drop(wrapped_outside);
   // Options could route it by source. The port is another phone's DHCP client.
-  if (!packet.v6 && packet.options) return drop(not_for_phones);
+  if (packet.options) return drop(not_for_phones);
   if (packet.protocol == IPPROTO_UDP && packet.port(frame) == (packet.v6 ? 546 : 68))
     return drop(not_for_phones);
   if (reports_hole_before_replay(frame, packet)) return drop(hole_before_replay);
   if (to_management(packet)) return drop(management);
-  if (!is_for_router(packet)) return relay(frame, packet);
+  if (!is_for_router(packet)) return relay<Entrance::access>(frame, packet);
   // An interface that is not a bridge keeps its own MAC address, so the kernel took this frame for another
   // host's.
   helper<BPF_FUNC_skb_change_type>(frame, PACKET_HOST);

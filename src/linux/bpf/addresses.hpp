@@ -33,9 +33,10 @@ INLINE __u16 host_entry(__u32 index) {
   return group != nullptr ? group->entries[index % 4] : 0;
 }
 
-// Of the router whose outbound address it is, or 0.
-INLINE __u16 anchor_of(const Address& outbound) {
-  const __u32 id = swapped(outbound.words[3]) & 0xffffff;
+INLINE __u32 router_of(const Address& outbound) { return swapped(outbound.words[3]) & 0xffffff; }
+
+// Of the router with that lasting id, or 0.
+INLINE __u16 anchor_of(__u32 id) {
   const __u16* anchor = lookup<__u16>(&routers, &id);
   return anchor != nullptr ? *anchor : 0;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "linux/bpf/checks.hpp"
+#include "linux/bpf/connections.hpp"
 #include "linux/bpf/frames.hpp"
 #include "linux/bpf/guards.hpp"
 
@@ -83,14 +84,26 @@ INLINE int leave_district(__sk_buff* frame, const Packet& packet) {
     if (!is_internet(reach)) return drop(private_network);
     if (exact && way.kind == Way::forwarded && way.interface != tables.uplink) return drop(wrong_way_out);
   }
+  __sync_fetch_and_add(&tables.bytes_out, frame->len - ETH_HLEN);
   return come_in_by_hub(frame);
+}
+
+// Records the flow, so that its phone's next router can find it. False if the packet is a wrong guess.
+INLINE bool may_let_out(__sk_buff* frame, const Packet& packet) {
+  const __u32 owner = owner_of(packet, packet.source);
+  if (owner == 0) return true;
+  const FlowOfPacket flow = flow_of(frame, packet, owner);
+  const bool guess = packet.wrapping.has(Wrapping::kGuess);
+  FlowSet* set = guess ? lookup<FlowSet>(&let_out_flows, &owner) : find_or_add(&let_out_flows, owner);
+  return set != nullptr ? set->let_out(flow_clock(), flow.fingerprint, flow.role, guess) : !guess;
 }
 
 // For a packet on its way to a phone. A provider's gateway or resolver answers even when the internet is
 // gone, so errors and private senders prove nothing.
 INLINE void count_answer(__sk_buff* frame, const Packet& packet) {
-  if (tables.uplink != 0 && frame->ingress_ifindex == tables.uplink && !packet.is_icmp_error(frame) &&
-      is_internet(reach_of(packet.source)))
+  if (tables.uplink == 0 || frame->ingress_ifindex != tables.uplink) return;
+  __sync_fetch_and_add(&tables.bytes_in, frame->len - ETH_HLEN);
+  if (!packet.is_icmp_error(frame) && is_internet(reach_of(packet.source)))
     __sync_fetch_and_add(packet.v6 ? &tables.replies[0] : &tables.replies[1], 1);
 }
 
@@ -106,7 +119,6 @@ INLINE bool answers_phone(__sk_buff* frame, const Packet& packet) {
   const bool answers_question = is_dns(packet.ports(frame) >> 16) || packet.is_later_fragment() ||
                                 (packet.protocol == IPPROTO_ICMP && !packet.is_ping(frame));
   if (is_open(reach) || (is_resolver(reach) && answers_question)) return true;
-  constexpr __u32 kIcmpHeader = 8;
   const __u8 type = packet.icmp_type(frame);
   Packet quoted;
   // "Destination unreachable", which includes "fragmentation needed", and "time exceeded".

@@ -35,7 +35,6 @@ extern "C" SECTION("socket") int copy_access(__sk_buff* frame) {
 
 // The filter of os::Replayer's socket. The budget bounds the daemon's work behind a fast link.
 extern "C" SECTION("socket") int copy_delivered(__sk_buff* frame) {
-  constexpr __u32 kLongest = 9000;  // what the daemon can read in one piece
   Packet packet;
   if (!packet.read(frame, ETH_HLEN)) return 0;
   if (frame->pkt_type != PACKET_OUTGOING) {
@@ -46,7 +45,7 @@ extern "C" SECTION("socket") int copy_delivered(__sk_buff* frame) {
     return 0;
   }
   const bool forwarded = frame->ingress_ifindex != 0 && index_of(packet, packet.destination) != kOutside;
-  if (!forwarded || frame->len > kLongest || !afford(tables.copies_paid, 4000, 256)) return 0;
+  if (!forwarded || frame->len > kLongestCopy || !afford(tables.copies_paid, 4000, 256)) return 0;
   __sync_fetch_and_add(&tables.copied, 1);
   return frame->len;
 }

@@ -2,14 +2,15 @@
 
 #include "linux/bpf/forward.hpp"
 
-// ICMP errors. The kernel would route its own by the router's rules, which may lead anywhere.
+// ICMP errors and TCP resets. The kernel would route its own by the router's rules, which may lead anywhere.
 namespace tidemesh::bpf {
 
 // The type, then the code.
 INLINE __u16 error_for(Snag snag, bool v6) {
   if (snag == Snag::too_long) return v6 ? 0x0200 : 0x0304;
   if (snag == Snag::out_of_hops) return v6 ? 0x0300 : 0x0b00;
-  return v6 ? 0x0100 : 0x0301;  // unreachable
+  if (snag == Snag::exit_lost) return v6 ? 0x0104 : 0x0303;  // of a port, which ends a socket's connection
+  return v6 ? 0x0100 : 0x0301;                               // unreachable
 }
 
 // Each pair of hosts has a share, so that one which draws errors does not take another's. A phone chooses
@@ -22,41 +23,28 @@ INLINE bool may_send_error(__sk_buff* frame, const Packet& packet) {
   return afford(tables.errors_paid[(phone < tables.size ? spread(phone) : pair) % kErrorShares], 100, 50);
 }
 
-// Turns the packet into an error about it, from the gateway's address, and sends that as any other packet.
-INLINE int send_error(__sk_buff* frame, const Packet& packet, const Outcome& outcome) {
-  constexpr __u32 kQuote = 128;  // which holds a QUIC connection id, and fits on the stack
-  constexpr int kAllHeaders = 256;
-  if (!may_send_error(frame, packet)) return drop(no_error_sent);
-  struct {
-    __u16 kind;
-    __u16 checksum;
-    __u32 mtu;
-    __u8 quote[kQuote];
-  } icmp;
-  const __u32 quoted = frame->len - ETH_HLEN < kQuote ? frame->len - ETH_HLEN : kQuote;
-  const __u16 length = sizeof icmp - kQuote + quoted;
-  if (!resize(frame, 2 * kAllHeaders) || !load(frame, ETH_HLEN, icmp.quote) ||
-      !make_room(frame, -kAllHeaders, BPF_ADJ_ROOM_MAC))
-    return drop(no_error_sent);
-  icmp.kind = swapped(error_for(outcome.snag, packet.v6));
-  icmp.checksum = 0;
-  icmp.mtu = swapped(outcome.mtu);
-  __u32 pseudo_header = 0;
+constexpr int kAllHeaders = 256;
+
+// Gives the frame room for any answer, and pads the packet with zeros.
+INLINE bool widen(__sk_buff* frame) { return resize(frame, 2 * kAllHeaders); }
+
+// Makes a widened frame an answer to its packet, and sends that as any other. `sum` is the checksum in
+// `body`, whose first `length` bytes are sent and whose others are zeros.
+template <typename Body>
+INLINE int answer(__sk_buff* frame, const Packet& packet, const Address& from, __u8 protocol, Body& body,
+                  __u16& sum, __u16 length) {
+  if (!make_room(frame, -kAllHeaders, BPF_ADJ_ROOM_MAC)) return drop(no_error_sent);
+  __u32 pseudo_header = swapped<__u32>(length + protocol);
   __u32 header_length = sizeof(iphdr);
   if (packet.v6) {
-    const __u64 subnet = tables.pool6 + kGateway;
     const struct {
       __u32 start;
       __u16 length;
       __u8 protocol;
       __u8 hop_limit;
       Address ends[2];
-    } header{swapped(6U << 28),
-             swapped(length),
-             IPPROTO_ICMPV6,
-             kMeshTtl,
-             {{{swapped<__u32>(subnet >> 32), swapped<__u32>(subnet), 0, swapped(1U)}}, packet.source}};
-    pseudo_header = sum_of(header.ends, swapped<__u32>(length + IPPROTO_ICMPV6));
+    } header{swapped(6U << 28), swapped(length), protocol, kMeshTtl, {from, packet.source}};
+    pseudo_header = sum_of(header.ends, pseudo_header);
     header_length = sizeof header;
     store(frame, ETH_HLEN, header);
   } else {
@@ -65,16 +53,72 @@ INLINE int send_error(__sk_buff* frame, const Packet& packet, const Outcome& out
     header.ihl = sizeof header / 4;
     header.tot_len = swapped<__u16>(sizeof header + length);
     header.ttl = kMeshTtl;
-    header.protocol = IPPROTO_ICMP;
-    header.saddr = swapped(tables.pool + kGateway);
-    header.daddr = packet.source.words[3];
+    header.protocol = protocol;
+    const __u32 ends[]{header.saddr = from.words[3], header.daddr = packet.source.words[3]};
     header.check = checksum(sum_of(header));
+    pseudo_header = protocol == IPPROTO_TCP ? sum_of(ends, pseudo_header) : 0;
     store(frame, ETH_HLEN, header);
   }
-  icmp.checksum = checksum(sum_of(icmp, pseudo_header));
-  if (!store(frame, ETH_HLEN + header_length, icmp) || !resize(frame, header_length + length))
+  sum = checksum(sum_of(body, pseudo_header));
+  if (!store(frame, ETH_HLEN + header_length, body) || !resize(frame, header_length + length))
     return drop(no_error_sent);
   return go_out_by_hub();
+}
+
+// Turns the packet into an error about it, from the gateway's address.
+INLINE int send_error(__sk_buff* frame, Packet& packet, const Outcome& outcome) {
+  constexpr __u32 kQuote = 128;  // which holds a QUIC connection id, and fits on the stack
+  if (!may_send_error(frame, packet) || !unwrap(frame, packet)) return drop(no_error_sent);
+  struct {
+    __u16 kind;
+    __u16 checksum;
+    __u32 mtu;
+    __u8 quote[kQuote];
+  } icmp;
+  const __u32 quoted = frame->len - ETH_HLEN < kQuote ? frame->len - ETH_HLEN : kQuote;
+  if (!widen(frame) || !load(frame, ETH_HLEN, icmp.quote)) return drop(no_error_sent);
+  icmp.kind = swapped(error_for(outcome.snag, packet.v6));
+  icmp.checksum = 0;
+  icmp.mtu = swapped(outcome.mtu);
+  const __u64 subnet = tables.pool6 + kGateway;
+  const Address gateway{{swapped<__u32>(subnet >> 32), swapped<__u32>(subnet), 0,
+                         swapped(packet.v6 ? 1 : tables.pool + kGateway)}};
+  return answer(frame, packet, gateway, packet.v6 ? IPPROTO_ICMPV6 : IPPROTO_ICMP, icmp, icmp.checksum,
+                kIcmpHeader + quoted);
+}
+
+// As the far end would answer, had it lost the connection (RFC 9293 §3.10.7.1).
+INLINE int send_reset(__sk_buff* frame, const Packet& packet) {
+  struct Tcp {
+    __u16 from;
+    __u16 to;
+    __u32 sequence;
+    __u32 acknowledged;
+    __u8 words;
+    __u8 flags;
+    __u16 window;
+    __u16 checksum;
+    __u16 urgent;
+  } tcp;
+  if (!may_send_error(frame, packet) || !load(frame, packet.payload, tcp) ||
+      (tcp.flags & (kAck | kReset)) != kAck || !widen(frame))
+    return drop(no_error_sent);
+  tcp = Tcp{tcp.to, tcp.from, tcp.acknowledged, 0, sizeof tcp / 4 << 4, kReset};
+  return answer(frame, packet, packet.destination, IPPROTO_TCP, tcp, tcp.checksum, sizeof tcp);
+}
+
+// The kernel's own "too big", from a tunnel that has found its path narrow, counts the wrapping, which the
+// packet's sender does not.
+INLINE void allow_for_wrapping(__sk_buff* frame, const Packet& packet) {
+  __u16 icmp[4];
+  Packet quoted;
+  if (!packet.is_icmp_error(frame) || !load(frame, packet.payload, icmp) ||
+      swapped(icmp[0]) != error_for(Snag::too_long, packet.v6) ||
+      !quoted.read(frame, packet.payload + sizeof icmp) || !quoted.wrapped)
+    return;
+  const __u16 mtu = swapped<__u16>(swapped(icmp[3]) - kWrappingBytes);
+  helper<BPF_FUNC_l4_csum_replace>(frame, packet.payload + 2, __u64{icmp[3]}, __u64{mtu}, sizeof mtu);
+  store(frame, packet.payload + 6, mtu);
 }
 
 }  // namespace tidemesh::bpf

@@ -43,7 +43,6 @@ class FlowStore : public Forwarding {
   // The time that packets are steered by.
   virtual __u64 flow_clock() const = 0;
 
- private:
   static constexpr auto kBeat =
       std::chrono::floor<Duration>(std::chrono::nanoseconds(1 << FlowSet::kBeatShift));
 

@@ -136,6 +136,14 @@ struct FlowSet {
     return true;
   }
 
+  // For an ICMP error about the flow, which is no use of it. 0 if it has none.
+  __attribute__((always_inline)) __u32 exit_of(__u64 now, __u32 fingerprint) {
+    const __u32 beat = beat_of(now);
+    if (const Entry* place = find(beat, fingerprint)) return place->exit;
+    const Entry& rest = overflow[fingerprint % kFlowKinds];
+    return rest.lives(beat) ? rest.exit : 0;
+  }
+
   __attribute__((always_inline)) Entry* find(__u32 beat, __u32 fingerprint) {
     Entry* row = row_of(fingerprint);
     for (__u32 way = 0; way < kWays; ++way) {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "linux/bpf/border.hpp"
+#include "linux/bpf/steering.hpp"
+#include "linux/bpf/wrapping.hpp"
 
 // Takes a phone's packet from the interface where it enters to the one where it leaves.
 namespace tidemesh::bpf {
@@ -16,24 +18,6 @@ INLINE void limit_to_best_effort(__sk_buff* frame, const Packet& packet, __u32 o
   if (dscp > 1 && dscp != 8) packet.clear_dscp(frame, offset);
 }
 
-// False if there is no route. A hop with no interface is a route that drops. The pool has such a route, so
-// its packets never take a shorter prefix.
-INLINE bool find_hop(const Packet& packet, Hop& hop) {
-  const __u32 index = index_of(packet, packet.destination);
-  const __u16 entry = index == kOutbound ? anchor_of(packet.destination) : host_entry(index);
-  if ((entry & kLocal) != 0) {
-    const __u64 mac = tables.phones[entry % kPhones];
-    hop.interface = mac != 0 ? tables.access : 0;
-    __builtin_memcpy(hop.macs, &mac, ETH_ALEN);
-    __builtin_memcpy(hop.macs + ETH_ALEN, tables.gateway_mac, ETH_ALEN);
-    return true;
-  }
-  const Destination key{kDestinationBits, packet.v6, packet.destination};
-  const __u8* place = entry != 0 ? &tables.anchor_hops[entry % kAnchors] : lookup<__u8>(&prefixes, &key);
-  if (place != nullptr) hop = tables.hops[*place];
-  return place != nullptr;
-}
-
 INLINE bool is_in_tunnel(const Hop& hop) {
   __u64 mac = 0;
   __builtin_memcpy(&mac, hop.macs, ETH_ALEN);
@@ -47,30 +31,56 @@ INLINE int send_with_route(__sk_buff* frame, const Hop& hop) {
   return helper<BPF_FUNC_redirect_neigh>(hop.interface, __u64{0}, __u64{0}, __u64{0});
 }
 
-// Why a packet could not simply be sent on or dropped.
-enum class Snag : __u32 { none, no_route, out_of_hops, too_long };
-
 struct Outcome {
   int verdict;  // if there is no snag
   Snag snag;
   __u32 mtu;  // if it is too long
 };
 
-// Every packet from or to a phone comes here, with an Ethernet header. `ttl` is the one that it is to leave
-// with. At a snag it is left as it was.
-INLINE Outcome forward(__sk_buff* frame, const Packet& packet, __u8 ttl) {
-  if (ttl == 0) return {.snag = Snag::out_of_hops};
-  Hop hop;
-  if (!find_hop(packet, hop)) {
-    const int verdict = tables.way_out == WayOut::open ? leave_district(frame, packet) : kNoWay;
-    return {verdict, verdict == kNoWay ? Snag::no_route : Snag::none};
+// A packet that names its exit is dropped in silence while that has no way out, since its connection waits.
+INLINE Outcome leave_here(__sk_buff* frame, Packet& packet) {
+  const bool named = packet.wrapping.has(kExit);
+  int verdict = kNoWay;
+  if (tables.way_out == WayOut::open) {
+    if (!unwrap(frame, packet)) return {drop(not_routable)};
+    if (!may_let_out(frame, packet)) return {drop(wrong_guess)};
+    if (named && is_for_router(packet) && !suits_router(frame, packet)) return {drop(management)};
+    verdict = leave_district(frame, packet);
   }
+  if (verdict != kNoWay) return {verdict};
+  return named ? Outcome{drop(no_route)} : Outcome{.snag = Snag::no_route};
+}
+
+enum class Entrance { access, mesh, hub };
+
+// Every packet from or to a phone comes here, with an Ethernet header. `ttl` is the one that it is to leave
+// with. At a snag the frame is left as it was.
+template <Entrance kEntrance>
+INLINE Outcome forward(__sk_buff* frame, Packet& packet, __u8 ttl) {
+  if (ttl == 0) return {.snag = Snag::out_of_hops};
+  Hop hop{};
+  Match match = Match::none;
+  if (!packet.wrapped) {
+    match = find_hop(packet, hop);
+    if (kEntrance != Entrance::mesh && match != Match::longer) {
+      const Snag snag =
+          kEntrance == Entrance::hub ? steer_at_hub(frame, packet, hop) : steer_usual(frame, packet);
+      if (snag != Snag::none) return {.snag = snag};
+    }
+  } else if (!packet.wrapping.has(kExit)) {
+    return {.snag = Snag::needs_hub};
+  }
+  const bool wraps = packet.wrapping.word != 0;
+  if (wraps ? leaves_here(packet) : match == Match::none) return leave_here(frame, packet);
+  if (packet.wrapping.has(kExit)) hop = hop_to_router(packet.wrapping.router());
   if (hop.interface == 0) return {drop(no_route)};
-  const __u32 length = length_on_link(frame, packet);
+  const __u32 added = wraps ? kWrappingBytes : 0;
+  const __u32 length = bare_length(frame, packet) + added;
   if (length > IPV6_MIN_MTU) {
     const __u32 mtu = mtu_of(frame, hop.interface);
-    if (length > mtu) return mtu != 0 ? Outcome{0, Snag::too_long, mtu} : Outcome{drop(no_route)};
+    if (length > mtu) return mtu != 0 ? Outcome{0, Snag::too_long, mtu - added} : Outcome{drop(no_route)};
   }
+  if (kEntrance != Entrance::mesh && wraps && !wrap(frame, packet)) return {drop(not_routable)};
   if (!store(frame, 0, hop.macs)) return {drop(not_routable)};
   if (ttl != packet.ttl) packet.set_ttl(frame, ETH_HLEN, ttl);
   if (hop.interface == tables.access) limit_to_best_effort(frame, packet, ETH_HLEN);
@@ -86,11 +96,12 @@ INLINE bool cut_to_length(__sk_buff* frame, const Packet& packet) {
 
 // For a packet that has arrived, and passed the guards. Snags are rare, and left to hub_out. So is every
 // packet until this daemon takes over, since the hub still has the last daemon's program and routes.
-INLINE int relay(__sk_buff* frame, const Packet& packet) {
+template <Entrance kEntrance>
+INLINE int relay(__sk_buff* frame, Packet& packet) {
   const __u8 ttl = packet.ttl != 0 ? packet.ttl - 1 : 0;
   if (!cut_to_length(frame, packet)) return drop(not_routable);
   if (tables.in_charge != 0) {
-    const Outcome outcome = forward(frame, packet, ttl);
+    const Outcome outcome = forward<kEntrance>(frame, packet, ttl);
     if (outcome.snag == Snag::none) return outcome.verdict;
   }
   packet.set_ttl(frame, ETH_HLEN, ttl);

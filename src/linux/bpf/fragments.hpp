@@ -1,6 +1,6 @@
 #pragma once
 
-#include "linux/bpf/frames.hpp"
+#include "linux/bpf/wrapping.hpp"
 
 // Packets that are too long for their next hop. Only hub_out may call these.
 namespace tidemesh::bpf {
@@ -34,7 +34,8 @@ INLINE bool finish_checksum(__sk_buff* frame, const Packet& packet) {
   if (!is_unfinished(frame, checksum_at)) return true;
   __u32 piece[32];
   constexpr __u32 kPieces = ETH_DATA_LEN / sizeof piece + 1;
-  if (packet.length > ETH_DATA_LEN || !resize(frame, sizeof(iphdr) + kPieces * sizeof piece)) return false;
+  constexpr __u32 kLongest = kPieces * sizeof piece;
+  if (packet.length > kLongest || !resize(frame, sizeof(Wrapped<iphdr>) + kLongest)) return false;
   __u32 sum = 0;
   for (__u32 each = 0; each < kPieces; ++each) {
     if (!load(frame, packet.payload + each * sizeof piece, piece)) return false;
@@ -47,40 +48,38 @@ INLINE bool finish_checksum(__sk_buff* frame, const Packet& packet) {
          resize(frame, packet.length);
 }
 
-INLINE bool store_header(__sk_buff* frame, iphdr header, __u16 data, __u16 fragment) {
-  header.tot_len = swapped<__u16>(sizeof header + data);
-  header.frag_off = swapped(fragment);
-  header.check = 0;
-  header.check = checksum(sum_of(header));
-  return store(frame, ETH_HLEN, header, BPF_F_RECOMPUTE_CSUM);
-}
-
 // Each fragment is a copy of all that is left, which hub_out cuts to the length that its header states. What
 // is left after the last round stays in the frame.
-INLINE bool send_fragments(__sk_buff* frame, const iphdr& header, __u32 mtu) {
+INLINE bool send_fragments(__sk_buff* frame, Wrapped<iphdr>& all, bool wrapped, __u32 mtu) {
   constexpr int kRounds = 8;
-  const __u32 each = ((mtu < ETH_DATA_LEN ? mtu : ETH_DATA_LEN) - sizeof header) & ~7U;
-  __u32 left = frame->len - ETH_HLEN - sizeof header;
-  __u16 fragment = swapped(header.frag_off);
+  const __u32 header_length = wrapped ? sizeof all : sizeof all.header;
+  const auto begin_fragment = [&](__u16 data, __u16 fragment) __attribute__((always_inline)) {
+    all.header.tot_len = swapped<__u16>(header_length + data);
+    all.header.frag_off = swapped(fragment);
+    return store_header(frame, all, wrapped);
+  };
+  const __u32 each = ((mtu < ETH_DATA_LEN ? mtu : ETH_DATA_LEN) - sizeof all.header) & ~7U;
+  __u32 left = frame->len - ETH_HLEN - header_length;
+  __u16 fragment = swapped(all.header.frag_off);
   for (int round = 0; round < kRounds && left > each; ++round) {
-    if (!store_header(frame, header, each, fragment | kMoreFragments)) return false;
+    if (!begin_fragment(each, fragment | kMoreFragments)) return false;
     helper<BPF_FUNC_clone_redirect>(frame, tables.hub, __u64{0});
     if (!make_room(frame, -static_cast<int>(each), BPF_ADJ_ROOM_NET)) return false;
     left -= each;
     fragment += each / 8;
   }
-  return store_header(frame, header, left, fragment);
+  return begin_fragment(left, fragment);
 }
 
 // False if it may not be split. Otherwise the frame has what is still to be sent, which may need splitting
-// again.
+// again. `mtu` leaves room for its wrapping, which each fragment keeps.
 INLINE bool split(__sk_buff* frame, const Packet& packet, __u32 mtu) {
-  iphdr header;
-  if (packet.v6 || packet.options || !load(frame, ETH_HLEN, header) ||
-      (swapped(header.frag_off) & kDontFragment) != 0)
+  Wrapped<iphdr> all;
+  if (packet.v6 || packet.options || !load(frame, ETH_HLEN, all) ||
+      (swapped(all.header.frag_off) & kDontFragment) != 0)
     return false;
-  if (frame->gso_size != 0) return shorten_segments(frame, length_on_link(frame, packet) - mtu);
-  return finish_checksum(frame, packet) && send_fragments(frame, header, mtu);
+  if (frame->gso_size != 0) return shorten_segments(frame, bare_length(frame, packet) - mtu);
+  return finish_checksum(frame, packet) && send_fragments(frame, all, packet.wrapped, mtu);
 }
 
 }  // namespace tidemesh::bpf

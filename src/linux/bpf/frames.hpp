@@ -17,6 +17,12 @@ extern "C" __attribute__((noinline)) int medium_of(__u32 index) {
   return not_mesh;
 }
 
+// From a phone, a neighbour or this router itself, and not by way of a border's kernel.
+INLINE bool came_from_district(__sk_buff* frame) {
+  const __u32 from = frame->ingress_ifindex;
+  return from == 0 || from == tables.access || medium_of(from) != not_mesh;
+}
+
 INLINE bool is_ethernet(__sk_buff* frame) { return medium_of(frame->ifindex) != mesh_tunnel; }
 
 // Where the packet starts in a tunnel's frame. Multipoint GRE, for one, leaves its outer headers before it.
@@ -63,15 +69,17 @@ INLINE bool make_room(__sk_buff* frame, int bytes, bpf_adj_room_mode after, __u6
   return helper<BPF_FUNC_skb_adjust_room>(frame, bytes, after, flags) == 0;
 }
 
-// The length that a link must carry. Each of the packets in a merged one counts by itself.
-INLINE __u32 length_on_link(__sk_buff* frame, const Packet& packet) {
-  if (frame->gso_size == 0) return frame->len - ETH_HLEN;
+// The length that a link must carry, beside any wrapping. Each of the packets in a merged one counts by
+// itself.
+INLINE __u32 bare_length(__sk_buff* frame, const Packet& packet) {
+  const __u32 around = ETH_HLEN + packet.wrapped * kWrappingBytes;
+  if (frame->gso_size == 0) return frame->len - around;
   constexpr __u32 kTcpWords = 12;
   constexpr __u32 kUdpHeader = 8;
   __u8 words = 0;
   load(frame, packet.payload + kTcpWords, words);
   const __u32 header = packet.protocol == IPPROTO_TCP ? (words >> 4) * 4 : kUdpHeader;
-  return packet.payload - ETH_HLEN + header + frame->gso_size;
+  return packet.payload - around + header + frame->gso_size;
 }
 
 // As it is now, even if no daemon runs. 0 if the interface has gone.

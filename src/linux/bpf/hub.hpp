@@ -8,16 +8,24 @@
 namespace tidemesh::bpf {
 
 extern "C" SECTION("tc") int hub_out(__sk_buff* frame) {
+  if (frame->protocol == swapped(kFlowsOfPhone)) return hand_over_flows(frame);
   Packet packet;
   if (!packet.read(frame, ETH_HLEN) || stays_on_link(packet) || !cut_to_length(frame, packet))
     return drop(not_routable);
+  if (packet.wrapped) {
+    if (!came_from_district(frame)) return drop(wrapped_outside);
+    if (!packet.wrapping.has(kExit)) return unwrap(frame, packet) ? go_out_by_hub() : drop(not_routable);
+  }
   const __u32 to = index_of(packet, packet.destination);
   if (to == kCheckSource || index_of(packet, packet.source) == kCheckSource)
     return turn_check_round(frame, to == kCheckSource);
   if (to != kOutside) count_answer(frame, packet);
-  const Outcome outcome = forward(frame, packet, packet.ttl);
+  if (frame->ingress_ifindex == 0) allow_for_wrapping(frame, packet);
+  const Outcome outcome = forward<Entrance::hub>(frame, packet, packet.ttl);
   if (outcome.snag == Snag::none) return outcome.verdict;
   if (outcome.snag == Snag::too_long && split(frame, packet, outcome.mtu)) return go_out_by_hub();
+  if (outcome.snag == Snag::exit_awaited) return drop(no_route);
+  if (outcome.snag == Snag::exit_lost && packet.protocol == IPPROTO_TCP) return send_reset(frame, packet);
   return send_error(frame, packet, outcome);
 }
 

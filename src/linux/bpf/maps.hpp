@@ -13,8 +13,8 @@ Tables tables;
 
 // The daemon fits it to the pool.
 MAP(hosts, BPF_MAP_TYPE_ARRAY, BPF_F_MMAPABLE, 1, __u32, HostGroup);
-// Babel's routes, to places in Tables::hops.
-MAP(prefixes, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kPrefixes, Destination, __u8);
+// Babel's routes.
+MAP(prefixes, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kPrefixes, Destination, PrefixRoute);
 // Routers' lasting ids, to their anchors.
 MAP(routers, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kAnchors, __u32, __u16);
 MAP(own_addresses, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kOwnAddresses, Address, __u8);
@@ -23,6 +23,9 @@ MAP(networks, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kNetworks, PrefixKey, Re
 MAP(bans, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kBans, __u64, __u8);
 // To places in Tables::hops and Tables::outlets.
 MAP(places, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kHops, HopKey, __u8);
+// By owner_of(). The daemon gives the second its size on a border.
+MAP(hosted_flows, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kPhones, __u32, FlowSet);
+MAP(let_out_flows, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, 1, __u32, FlowSet);
 // Of Alerts. One that finds no room is raised again soon.
 struct AlertsMap {
   int (*type)[BPF_MAP_TYPE_RINGBUF];

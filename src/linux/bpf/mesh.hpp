@@ -44,7 +44,8 @@ extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
   const bool from_phone = index_of(packet, packet.source) != kOutside;
   if (!from_phone && index_of(packet, packet.destination) == kOutside) return kPass;
   if (to_management(packet)) return drop(management);
-  if (on_link || is_for_router(packet)) return from_phone ? guard_router(frame, packet) : kPass;
+  if (on_link || (!packet.wrapped && is_for_router(packet)))
+    return from_phone ? guard_router(frame, packet) : kPass;
   if (ethernet) {
     if (frame->vlan_present != 0) helper<BPF_FUNC_skb_vlan_pop>(frame);
   } else if (offset != 0) {
@@ -53,7 +54,7 @@ extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
   } else if (!add_ethernet_header(frame, packet)) {
     return drop(not_routable);
   }
-  return relay(frame, packet);
+  return relay<Entrance::mesh>(frame, packet);
 }
 
 // Names the shaper's class for the packet. False if the packet is to be dropped.
@@ -83,7 +84,8 @@ extern "C" SECTION("tc") int mesh_out(__sk_buff* frame) {
   // under 32 are left for traceroute. One has already been taken off.
   const __u32 from = frame->ingress_ifindex;
   if (packet.ttl < 31 || (from != 0 && medium_of(from) != not_mesh)) return kPass;
-  const bool own = from == 0 && (packet.is_icmp_error(frame) || index_of(packet, packet.source) == kOutbound);
+  const bool own = from == 0 && (packet.wrapped || packet.is_icmp_error(frame) ||
+                                 index_of(packet, packet.source) == kOutbound);
   if ((from != 0 && from == tables.access) || to_phone || to_management(packet) || own)
     packet.set_ttl(frame, offset, kMeshTtl);
   return kPass;

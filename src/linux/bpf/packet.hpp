@@ -10,21 +10,62 @@
 
 namespace tidemesh::bpf {
 
+// Sends a packet somewhere that its destination does not say. docs/forwarding.md has the format.
+struct Wrapping {
+  // Flags beside kExit.
+  static constexpr __u32 kGuess = 0x08 << 24;
+  static constexpr __u32 kFollowsQuote = 0x10 << 24;  // an ICMP error, on its way to the phone's router
+
+  __u32 word;
+
+  __attribute__((always_inline)) bool has(__u32 flag) const { return (word & flag) != 0; }
+  __attribute__((always_inline)) __u32 router() const { return word % kExit; }
+};
+
+constexpr __u32 kIcmpHeader = 8;
+constexpr int kWrappingBytes = 8;
+// What comes before it: an option of IPv4, or one alone in a Destination Options header (RFC 4727).
+constexpr __u32 kFraming4 = 158U << 24 | kWrappingBytes << 16;
+constexpr __u32 kFraming6 = 0x1e << 8 | sizeof(Wrapping);
+
 struct Packet {
   Address source;
   Address destination;
-  __u32 payload;  // its offset, or 0 in a later fragment
-  __u32 length;   // as its header states it
+  __u32 payload;      // its offset, or 0 in a later fragment
+  __u32 length;       // as its header states it
+  __u32 fragment;     // the same for the fragments of one packet, and 0 if it is whole
+  Wrapping wrapping;  // that it has, or is to be given if it goes to a neighbour
+  bool wrapped;
   bool v6;
-  bool options;  // of IPv4
+  bool options;       // of IPv4, but for the wrapping
+  __u8 first_header;  // of IPv6, but for the wrapping
   __u8 protocol;
   __u8 ttl;
   __u16 start;  // the header's first two bytes, which hold the DSCP
 
-  // False unless an IP header starts at `offset`. Its version must be the frame's, since a tunnel's far end
-  // may go by that alone.
+  // False unless an IP header starts at `offset`.
   __attribute__((always_inline)) bool read(__sk_buff* frame, __u32 offset) {
+    if (!parse(frame, offset)) return false;
+    hide_from_verifier(frame);
+    return true;
+  }
+
+  // Linux 6.1 would walk the rest of the program once for each shape of header, and take four times as long
+  // to load it. It cannot tell that two readings of the length are equal.
+  __attribute__((always_inline)) void hide_from_verifier(const volatile __sk_buff* frame) {
+    using Word [[gnu::may_alias]] = volatile __u32;
+    const __u32 length_now = frame->len;
+    const __u32 zero = length_now ^ frame->len;
+    for (auto* word = reinterpret_cast<Word*>(&payload); word != reinterpret_cast<Word*>(this + 1); ++word)
+      *word = *word ^ zero;
+  }
+
+  // The header's version must be the frame's, since a tunnel's far end may go by that alone.
+  __attribute__((always_inline)) bool parse(__sk_buff* frame, __u32 offset) {
     v6 = frame->protocol == swapped<__u16>(ETH_P_IPV6);
+    wrapping = {};
+    constexpr __u32 kIsFragment = 1U << 31;
+    __u32 option[2];
     if (v6) {
       ipv6hdr header;
       if (!load(frame, offset, header) || header.version != 6) return false;
@@ -36,9 +77,19 @@ struct Packet {
       ttl = header.hop_limit;
       options = false;
       __builtin_memcpy(&start, &header, sizeof start);
-      if (__u16 fragment[4]; protocol == IPPROTO_FRAGMENT && load(frame, payload, fragment)) {
-        protocol = swapped(fragment[0]) >> 8;
-        payload = swapped(fragment[1]) >> 3 == 0 ? payload + sizeof fragment : 0;
+      wrapped = protocol == IPPROTO_DSTOPTS && load(frame, payload, option) &&
+                (swapped(option[0]) & 0xffffff) == kFraming6;
+      if (wrapped) {
+        wrapping = {swapped(option[1])};
+        protocol = swapped(option[0]) >> 24;
+        payload += kWrappingBytes;
+      }
+      first_header = protocol;
+      fragment = 0;
+      if (protocol == IPPROTO_FRAGMENT && load(frame, payload, option)) {
+        protocol = swapped(option[0]) >> 24;
+        payload = (swapped(option[0]) & 0xfff8) == 0 ? payload + sizeof option : 0;
+        fragment = swapped(option[1]) | kIsFragment;
       }
       return true;
     }
@@ -48,9 +99,15 @@ struct Packet {
     source = {{0, 0, swapped(0xffffU), header.saddr}};
     destination = {{0, 0, swapped(0xffffU), header.daddr}};
     payload = (swapped(header.frag_off) & 0x1fff) == 0 ? offset + header.ihl * 4 : 0;
+    fragment = (swapped(header.frag_off) & 0x3fff) != 0 ? header.id | kIsFragment : 0;
     length = swapped(header.tot_len);
     options = header.ihl * 4U > sizeof header;
-    protocol = header.protocol;
+    wrapped = options && load(frame, offset + sizeof header, option) && option[0] == swapped(kFraming4);
+    if (wrapped) {
+      wrapping = {swapped(option[1])};
+      options = header.ihl * 4U != sizeof header + kWrappingBytes;
+    }
+    first_header = protocol = header.protocol;
     ttl = header.ttl;
     __builtin_memcpy(&start, &header, sizeof start);
     return true;

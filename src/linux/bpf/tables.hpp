@@ -1,6 +1,7 @@
 #pragma once
 
 #include "linux/bpf/arrivals.hpp"
+#include "linux/bpf/flows.hpp"
 #include "linux/bpf/outlet.hpp"
 #include "linux/bpf/watch.hpp"
 
@@ -20,10 +21,17 @@ inline constexpr __u32 kOpenPorts = 9;
 inline constexpr __u32 kOwnAddresses = 1024;
 inline constexpr __u32 kNetworks = 256;
 inline constexpr __u32 kErrorShares = 64;
+inline constexpr __u32 kGuessShares = 64;
+inline constexpr __u32 kFirstFragments = 256;
+// The phones whose flows a border records.
+inline constexpr __u32 kPhonesLetOut = 1 << 16;
+inline constexpr __u32 kLongestCopy = 9000;  // what the daemon can read in one piece
 inline constexpr __u32 kRecentExits = 512;
 inline constexpr __u32 kBans = 8192;
 inline constexpr __u32 kPrefixes = 1 << 21;
 inline constexpr __u16 kBabelPort = 6696;
+// What phones leave free of a mesh link's MTU. journal/wrapping.md says why it is more than an exit needs.
+inline constexpr __u32 kWrappingRoom = 32;
 
 // A host entry is 0 for no route, an anchor, or kLocal with a place in Tables::phones.
 inline constexpr __u16 kLocal = 0x8000;
@@ -50,6 +58,22 @@ struct Destination {
   Address address;
 };
 inline constexpr __u32 kDestinationBits = 32 + 128;
+
+struct PrefixRoute {
+  __u8 place;  // in Tables::hops
+  __u8 is_default;
+};
+
+struct FlowOfPacket {
+  __u32 fingerprint;
+  Role role;
+};
+
+struct FirstFragment {
+  __u32 owner;
+  __u32 id;
+  FlowOfPacket flow;
+};
 
 struct MeshInterface {
   __u32 index;
@@ -126,6 +150,8 @@ enum Drop : __u32 {
   isolated,
   hole_before_replay,
   no_error_sent,
+  wrong_guess,
+  wrapped_outside,
   drop_kinds
 };
 
@@ -138,6 +164,8 @@ struct Tables {
   __u32 bans;        // how many MAC addresses are banned
   __u32 isolate_phones;
   WayOut way_out;
+  Steering steering;
+  __u32 outbound;  // this router's IPv4 address for the internet, in host byte order, which ends in its id
   // Interfaces, or 0.
   __u32 access;
   __u32 hub;
@@ -150,7 +178,10 @@ struct Tables {
   MeshInterface mesh[kMeshInterfaces];
   __u64 drops[drop_kinds];
   __u64 replies[2];  // from the internet to phones: IPv6, then IPv4
-  Hop hops[kHops];   // the first stays empty
+  // Of the packets that this border has let out, and has taken from the uplink.
+  __u64 bytes_out;
+  __u64 bytes_in;
+  Hop hops[kHops];  // the first stays empty
   Outlet outlets[kHops];
   Usage usage;
   Watch watches[kHops];
@@ -160,6 +191,7 @@ struct Tables {
   __u64 control_paid[kStations];
   __u64 traffic_paid[kStations];
   __u64 errors_paid[kErrorShares];  // and each group of hosts for its ICMP errors
+  __u64 guesses_paid[kGuessShares];
   // The same for the copies of delivered frames, and their number, which wraps.
   __u64 copies_paid;
   __u32 copied;
@@ -168,6 +200,8 @@ struct Tables {
   __u32 unattended_since;
   __u32 has_rules;  // routing rules of others' that may apply to phones
   RecentExit recent_exits[kRecentExits];
+  FirstFragment first_fragments[kFirstFragments];
+  FlowSet no_flows;  // what a new set is copied from, since the stack is too small
   Talker talkers[kTalkers];
   Arrivals arrivals;
   __u64 phones[kPhones];  // a MAC address in the first six bytes, so that it changes in one store

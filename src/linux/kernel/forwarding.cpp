@@ -77,6 +77,7 @@ void KernelForwarding::set_uplink(bool working) {
 void KernelForwarding::take_over() {
   if (std::exchange(taken_over_, true)) return;
   parts_.restart_file.take_over();
+  catch_up_with_last_flows();
   parts_.filters.take_over(parts_.netlink);
   publish(parts_.programs.tables().in_charge, 1);
   parts_.routes.take_over();

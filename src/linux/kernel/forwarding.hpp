@@ -1,6 +1,7 @@
 #pragma once
 
 #include "linux/kernel/filters.hpp"
+#include "linux/kernel/flows.hpp"
 #include "linux/kernel/restart_file.hpp"
 #include "linux/kernel/routes.hpp"
 #include "linux/kernel/shaper.hpp"
@@ -9,7 +10,7 @@ namespace tidemesh::os {
 
 // Gives the core's routes to the BPF programs. Host routes are two arrays in shared memory: address to
 // anchor, and anchor to next hop.
-class KernelForwarding final : public Forwarding {
+class KernelForwarding final : public KernelFlows {
  public:
   struct Parts {
     const Pool& pool;
@@ -21,7 +22,10 @@ class KernelForwarding final : public Forwarding {
     RestartFile& restart_file;
   };
 
-  explicit KernelForwarding(const Parts& parts) : parts_(parts), hosts_(parts.programs.hosts()) {}
+  explicit KernelForwarding(const Parts& parts)
+      : KernelFlows(parts.programs, parts.restart_file.found()),
+        parts_(parts),
+        hosts_(parts.programs.hosts()) {}
 
   void route_anchor(Anchor anchor, const std::optional<NextHop>& via) override;
   void anchor_router(uint32_t hardware, std::optional<Anchor> anchor) override {

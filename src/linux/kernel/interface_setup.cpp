@@ -5,6 +5,7 @@
 #include <sys/random.h>
 
 #include "linux/kernel/exits.hpp"
+#include "linux/kernel/surroundings.hpp"
 
 namespace tidemesh::os {
 namespace {
@@ -39,6 +40,15 @@ void require_ethernet(const Link& link) {
 }
 
 }  // namespace
+
+uint32_t least_mtu(const std::vector<Link>& links, const Roles& roles, uint32_t room) {
+  uint32_t mtu = ETH_DATA_LEN;
+  for (const Link& link : links) {
+    if (link.name == roles.access) mtu = std::min(mtu, link.mtu);
+    if (std::ranges::count(roles.mesh, link.name) != 0) mtu = std::min(mtu, link.mtu - room);
+  }
+  return std::max<uint32_t>(mtu, kLeastMtu);
+}
 
 InterfaceSetup::InterfaceSetup(const Roles& roles, Kernel& kernel, Netlink& netlink)
     : roles_(roles),
@@ -157,12 +167,7 @@ void InterfaceSetup::set_up_hub() {
   if (ignored) netlink_.require(remove_link(kHubName), "cannot remove the hub");
   if (found == nullptr || ignored) make_hub();
   const Link& hub = require(kHubName);
-  // A border clamps TCP's segments to fit the hub, since the phone may roam behind its narrowest link.
-  uint32_t mtu = ETH_DATA_LEN;
-  for (const Link& link : state().links) {
-    if (link.name != roles_.access && std::ranges::count(roles_.mesh, link.name) == 0) continue;
-    mtu = std::clamp<uint32_t>(link.mtu, 1280, mtu);
-  }
+  const uint32_t mtu = least_mtu(state().links, roles_, 0);  // a phone may roam behind any of them
   if (hub.mtu != mtu) netlink_.require(change_link(hub.index).number(IFLA_MTU, mtu), "cannot set the MTU");
   if (const std::string mark = kernel_.restart_file.mark(); hub.alias != mark)
     netlink_.require(change_link(hub.index).text(IFLA_IFALIAS, mark), "cannot mark the hub");

@@ -13,6 +13,9 @@ struct Roles {
   std::string uplink;
 };
 
+// Of the access interface, and of the mesh interfaces less `room`. It is from 1,280 to 1,500.
+uint32_t least_mtu(const std::vector<Link>& links, const Roles& roles, uint32_t room);
+
 // The interfaces, as a look left them.
 struct InterfaceState {
   std::vector<Link> links;

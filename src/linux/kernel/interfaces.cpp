@@ -50,6 +50,7 @@ void Interfaces::set_management(const Ipv6& address) {
 }
 
 void Interfaces::set_outbound(std::vector<Prefix> addresses) {
+  publish(kernel_.programs.tables().outbound, addresses.front().ipv4().value);
   outbound_ = std::move(addresses);
   due_ = {};
 }
@@ -133,7 +134,10 @@ void Interfaces::take_look(Look& look) {
   if (!look.listing.routes) return;
   const Duration before = thread_time();
   look.listing.routes = read_routes(netlink_);
-  if (look.surroundings) look.surroundings = read_surroundings(netlink_, kernel_.pool, roles_);
+  if (look.surroundings) {
+    look.surroundings = read_surroundings(netlink_, kernel_.pool, roles_);
+    look.surroundings->phones_mtu = least_mtu(look.outcome.state.links, roles_, bpf::kWrappingRoom);
+  }
   look.cost = thread_time() - before;
 }
 

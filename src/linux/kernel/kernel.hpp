@@ -7,10 +7,11 @@ namespace tidemesh::os {
 // The kernel's forwarding state. Making one closes the pool. What an earlier daemon left goes on forwarding
 // until Forwarding::take_over.
 struct Kernel {
-  Kernel(const Pool& district, std::string undo_file, const std::string& restart_path = {})
+  Kernel(const Pool& district, std::string undo_file, const std::string& restart_path = {},
+         bool border = false)
       : pool(district),
         undo_path(std::move(undo_file)),
-        programs(pool),
+        programs(pool, border),
         restart_file(restart_path, netlink),
         next_hops(netlink, programs),
         routes(netlink, next_hops, pool),

@@ -91,7 +91,7 @@ void load(bpf_object* object) {
 
 }  // namespace
 
-Programs::Programs(const Pool& pool) {
+Programs::Programs(const Pool& pool, bool border) {
   libbpf_set_print(nullptr);
   const std::unique_ptr<bpf_object, decltype(&bpf_object__close)> object(
       bpf_object__open_mem(tidemesh_bpf_start, tidemesh_bpf_end - tidemesh_bpf_start, nullptr),
@@ -100,6 +100,8 @@ Programs::Programs(const Pool& pool) {
   const size_t hosts_bytes = pool.size() * sizeof(uint16_t);
   bpf_map__set_max_entries(bpf_object__find_map_by_name(object.get(), "hosts"),
                            hosts_bytes / sizeof(bpf::HostGroup));
+  if (border)
+    bpf_map__set_max_entries(bpf_object__find_map_by_name(object.get(), "let_out_flows"), bpf::kPhonesLetOut);
   load(object.get());
 
   const auto map = [&](const char* name) {
@@ -114,6 +116,8 @@ Programs::Programs(const Pool& pool) {
   places_ = map("places");
   bans_ = map("bans");
   alerts_ = map("alerts");
+  hosted_flows_ = map("hosted_flows");
+  let_out_flows_ = map("let_out_flows");
   tables_ = share(tables_map_, sizeof(bpf::Tables));
   hosts_ = share(hosts_map_, hosts_bytes);
   const auto program = [&](const char* name) { return keep_program(object.get(), name); };
@@ -143,9 +147,12 @@ std::map<std::string_view, uint64_t> Programs::counters() {
       "kernel_no_route",       "kernel_not_routable",       "kernel_over_pace",     "kernel_left_to_daemon",
       "guard_not_ip",          "guard_wrong_source",        "guard_not_for_phones", "guard_management",
       "guard_private_network", "guard_wrong_way_out",       "guard_over_rate",      "guard_banned",
-      "guard_isolated",        "kernel_hole_before_replay", "kernel_no_error_sent"};
+      "guard_isolated",        "kernel_hole_before_replay", "kernel_no_error_sent", "kernel_wrong_guess",
+      "guard_wrapped"};
   static_assert(kNames.size() == bpf::drop_kinds);
-  std::map<std::string_view, uint64_t> counters{{"uplink_replies", uplink_replies()}};
+  std::map<std::string_view, uint64_t> counters{{"uplink_replies", uplink_replies()},
+                                                {"uplink_bytes_out", tables().bytes_out},
+                                                {"uplink_bytes_in", tables().bytes_in}};
   for (size_t kind = 0; kind < kNames.size(); ++kind) counters[kNames[kind]] = tables().drops[kind];
   return counters;
 }
@@ -153,7 +160,9 @@ std::map<std::string_view, uint64_t> Programs::counters() {
 void Programs::set_prefix(const Prefix& prefix, std::optional<uint8_t> hop) {
   const auto [length, address] = key_of(prefix);
   const bpf::Destination key{bpf::kDestinationBits - 128 + length, prefix.v4 ? 0U : 1U, address};
-  set_entry(prefixes_, &key, hop, "cannot add a route");
+  std::optional<bpf::PrefixRoute> route;
+  if (hop) route = {*hop, static_cast<__u8>(prefix.length == 0)};
+  set_entry(prefixes_, &key, route, "cannot add a route");
 }
 
 void Programs::set_router(uint32_t hardware, std::optional<uint16_t> anchor) {

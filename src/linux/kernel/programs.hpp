@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 
+#include "core/flow.hpp"
 #include "core/settings.hpp"
 #include "linux/io/system.hpp"
 #include "linux/kernel/networks.hpp"
@@ -21,10 +22,12 @@ struct Program {
 // The BPF programs and their tables. Once attached, they outlive the daemon.
 class Programs {
  public:
-  explicit Programs(const Pool& pool);
+  Programs(const Pool& pool, bool border);
 
   const Fd& access_filter() const { return copy_access_.fd; }
   const Fd& alerts() const { return alerts_; }
+  // Of bpf::FlowSet, by Ipv4.
+  const Fd& flows(FlowSide side) const { return side == FlowSide::hosted ? hosted_flows_ : let_out_flows_; }
   const Fd& delivery_filter() const { return copy_delivered_.fd; }
   const Fd& report_filter() const { return copy_report_.fd; }
   // Makes room for more of hostapd's reports, and says whether the filter has dropped any.
@@ -49,7 +52,7 @@ class Programs {
   // Only a change in them has meaning.
   uint64_t replies(bool v4) { return tables().replies[v4 ? 1 : 0]; }
   uint64_t uplink_replies() { return replies(false) + replies(true); }
-  // That count, and those of the packets dropped for each reason.
+  // That count, the bytes that a border has carried, and the packets dropped for each reason.
   std::map<std::string_view, uint64_t> counters();
 
   // For Filters.
@@ -71,6 +74,8 @@ class Programs {
   Fd places_;
   Fd bans_;
   Fd alerts_;
+  Fd hosted_flows_;
+  Fd let_out_flows_;
   std::shared_ptr<void> tables_;
   std::shared_ptr<void> hosts_;
   Program copy_access_;

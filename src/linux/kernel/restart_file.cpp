@@ -12,7 +12,7 @@ namespace {
 
 // Of the file's layout, and of what one daemon's programs expect of the last one's. Every version
 // begins with the same header and deliveries.
-constexpr uint32_t kVersion = 2;
+constexpr uint32_t kVersion = 3;
 constexpr std::string_view kIdMark = "tidemesh router ";
 constexpr std::string_view kFormerMark = " after ";
 

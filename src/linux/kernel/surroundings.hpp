@@ -12,10 +12,14 @@ struct Roles;
 
 // Each list holds this many at most.
 inline constexpr size_t kMostSurroundings = 64;
+// IPv6 works on no narrower link.
+inline constexpr uint16_t kLeastMtu = 1280;
 
 struct Surroundings {
   // Routing rules that are meant for phones and do not apply to them, and the like. One sentence for each.
   std::vector<std::string> faults;
+  // It leaves room for the longest wrapping on each mesh interface.
+  uint16_t phones_mtu = kLeastMtu;
   // The rest is read only on a border.
   bool has_rules = false;    // of others, that may apply to phones
   std::set<uint32_t> marks;  // by which rules may send phones to the uplink

@@ -1,0 +1,78 @@
+#pragma once
+
+#include "linux/bpf/addresses.hpp"
+
+// Which flow a packet for the internet belongs to.
+namespace tidemesh::bpf {
+
+constexpr __u32 kTcpFlagsAt = 13;
+constexpr __u8 kFin = 0x01;
+constexpr __u8 kSyn = 0x02;
+constexpr __u8 kReset = 0x04;
+constexpr __u8 kAck = 0x10;
+
+// The key of the address's FlowSet: a phone's IPv4 address or a router's outbound one, or else 0.
+INLINE __u32 owner_of(const Packet& packet, const Address& address) {
+  const __u32 index = index_of(packet, address);
+  if (index == kOutbound) return kOutboundByte << 24 | router_of(address);
+  return index != kOutside && index != kGateway ? tables.pool + index : 0;
+}
+
+// As Packet::ports, with a ping's identifier for both.
+INLINE __u32 ports_or_identifier(__sk_buff* frame, const Packet& packet) {
+  if (packet.protocol != (packet.v6 ? IPPROTO_ICMPV6 : IPPROTO_ICMP)) return packet.ports(frame);
+  __u16 identifier = 0;
+  load(frame, packet.payload + 4, identifier);
+  return swapped(identifier) * 0x10001U;
+}
+
+// It has one question and no answer, unlike a VPN's packet on that port.
+INLINE bool is_dns_query(__sk_buff* frame, const Packet& packet, __u16 far_port) {
+  constexpr __u32 kCountsAt = 8 + 4;
+  __u32 counts = 0;
+  return far_port == 53 && load(frame, packet.payload + kCountsAt, counts) && counts == swapped(1U << 16);
+}
+
+INLINE Role role_of(__sk_buff* frame, const Packet& packet, __u16 far_port) {
+  if (packet.protocol == IPPROTO_UDP)
+    return is_dns_query(frame, packet, far_port) ? Role::query : Role::middle;
+  if (packet.protocol != IPPROTO_TCP) return packet.is_icmp_error(frame) ? Role::query : Role::middle;
+  __u8 flags = 0;
+  load(frame, packet.payload + kTcpFlagsAt, flags);
+  if ((flags & (kFin | kReset)) != 0) return Role::closing;
+  return (flags & (kSyn | kAck)) == kSyn ? Role::opening : Role::middle;
+}
+
+// Only a packet's first fragment has ports, so that is noted for the others. One that comes before it is in
+// no flow.
+INLINE FlowOfPacket flow_of(__sk_buff* frame, const Packet& packet, __u32 owner) {
+  FirstFragment& first = tables.first_fragments[spread(spread(owner) + packet.fragment) % kFirstFragments];
+  if (packet.payload == 0)
+    return first.owner == owner && first.id == packet.fragment ? first.flow
+                                                               : FlowOfPacket{!packet.v6, Role::query};
+  const __u32 ports = ports_or_identifier(frame, packet);
+  const FlowOfPacket flow{
+      fingerprint_of(packet.v6, packet.protocol, swapped(packet.destination.words[3]), ports),
+      role_of(frame, packet, ports)};
+  if (packet.fragment != 0) first = {owner, packet.fragment, flow};
+  return flow;
+}
+
+// Of the flow that a packet from the internet answers.
+INLINE __u32 fingerprint_of_answer(__sk_buff* frame, const Packet& answer) {
+  const __u32 ports = ports_or_identifier(frame, answer);
+  return fingerprint_of(answer.v6, answer.protocol, swapped(answer.source.words[3]),
+                        ports << 16 | ports >> 16);
+}
+
+// Null if the map is full.
+INLINE FlowSet* find_or_add(void* sets, __u32 owner) {
+  if (FlowSet* set = lookup<FlowSet>(sets, &owner)) return set;
+  helper<BPF_FUNC_map_update_elem>(sets, &owner, &tables.no_flows, __u64{BPF_NOEXIST});
+  return lookup<FlowSet>(sets, &owner);
+}
+
+// A set counts in seconds, and this clock is the cheaper.
+INLINE __u64 flow_clock() { return helper<BPF_FUNC_ktime_get_coarse_ns, __u64>(); }
+
+}  // namespace tidemesh::bpf

@@ -1,0 +1,48 @@
+#include "linux/guesses.hpp"
+
+#include <linux/if_ether.h>
+#include <linux/if_packet.h>
+
+#include "linux/bpf/hub_frames.hpp"
+#include "linux/io/offloads.hpp"
+
+namespace tidemesh::os {
+namespace {
+
+constexpr size_t kPacketAt = sizeof(Offloads) + ETH_HLEN;
+
+}  // namespace
+
+Guesses::Guesses(EventLoop& loop, Kernel& kernel, std::function<void(const UnsurePacket&)> handler)
+    : kernel_(kernel), handler_(std::move(handler)), socket_(AF_PACKET, SOCK_RAW) {
+  set_option(socket_.fd(), SOL_PACKET, PACKET_VNET_HDR, 1);
+  loop.watch(socket_.fd(),
+             [this] { socket_.receive([this](const Datagram& copy) { on_copy(copy.bytes); }); });
+}
+
+void Guesses::follow_hub() {
+  hub_ = static_cast<int>(std::atomic_ref(kernel_.programs.tables().hub).load());
+  if (hub_ == 0) return;
+  bind_to(
+      socket_.fd(),
+      sockaddr_ll{.sll_family = AF_PACKET, .sll_protocol = htons(bpf::kCopyOfGuess), .sll_ifindex = hub_});
+}
+
+// The last daemon's programs would only guess again, since no answer could reach their sets.
+void Guesses::on_copy(Bytes copy) {
+  if (copy.size() <= kPacketAt || !kernel_.forwarding.in_charge()) return;
+  bpf::HubHeader header{};
+  std::memcpy(&header, &copy[sizeof(Offloads)], sizeof header);
+  handler_({{header.owner}, header.fingerprint, bpf::exit_of(header.exit), copy});
+}
+
+void Guesses::send_again(Bytes packet) {
+  Buffer frame(packet.begin(), packet.end());
+  const uint16_t type = htons(frame.at(kPacketAt) >> 4 == 6 ? ETH_P_IPV6 : ETH_P_IP);
+  std::memcpy(&frame[kPacketAt - sizeof type], &type, sizeof type);
+  const sockaddr_ll hub{.sll_family = AF_PACKET, .sll_protocol = type, .sll_ifindex = hub_};
+  sendto(socket_.fd().get(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&hub),
+         sizeof hub);
+}
+
+}  // namespace tidemesh::os

@@ -1,0 +1,77 @@
+#include "linux/kernel/flows.hpp"
+
+#include <bpf/bpf.h>
+
+#include "admin/management.hpp"
+
+namespace tidemesh::os {
+
+KernelFlows::KernelFlows(Programs& programs, const std::optional<Preserved>& last) : programs_(programs) {
+  if (!last) return;
+  last_.emplace();
+  last_hosted_.push_back({admin::kOutboundRange.ipv4().value | last->routers.front().id.hardware()});
+  for (const auto& [address, phone] : last->delivered) last_hosted_.push_back(address);
+  add_last_flows();
+}
+
+void KernelFlows::catch_up_with_last_flows() {
+  add_last_flows();
+  last_.reset();
+  last_hosted_ = {};
+}
+
+void KernelFlows::add_last_flows() {
+  if (!last_) return;
+  for (const Ipv4 address : last_hosted_) {
+    const std::optional<bpf::FlowSet> last = last_->of(address);
+    if (!last) return log("the last daemon's programs did not hand over their flows");
+    const std::vector<Flow> known = flows(FlowSide::hosted, address);
+    std::vector<Flow> added = list(*last);
+    // Only those programs have seen the packets, but this daemon may have learnt more of the exits.
+    for (Flow& flow : added) {
+      const auto same = std::ranges::find(known, flow.fingerprint, &Flow::fingerprint);
+      if (same != known.end()) flow = {flow.fingerprint, same->exit, flow.idle, same->state, flow.closing};
+    }
+    bind_flows(address, added, last->incomplete == 0 && read_set(FlowSide::hosted, address).incomplete == 0);
+  }
+}
+
+void KernelFlows::choose_exits(const ExitChoice& choice) {
+  const bpf::Steering wanted = bpf::steering_of(choice);
+  bpf::Steering& steering = programs_.tables().steering;
+  for (const int family : {0, 1}) publish(steering.best[family], wanted.best[family]);
+  publish(steering.wraps, wanted.wraps);
+}
+
+// The programs remove no set, so the listing cannot lose its place.
+std::vector<Ipv4> KernelFlows::phones_with_flows(FlowSide side) {
+  std::vector<Ipv4> found;
+  const int map = programs_.flows(side).get();
+  for (Ipv4 next; bpf_map_get_next_key(map, found.empty() ? nullptr : &found.back(), &next) == 0;)
+    found.push_back(next);
+  return found;
+}
+
+void KernelFlows::forget_flows(FlowSide side, Ipv4 address) {
+  bpf_map_delete_elem(programs_.flows(side).get(), &address);
+}
+
+bpf::FlowSet KernelFlows::read_set(FlowSide side, Ipv4 address) {
+  bpf::FlowSet set{};
+  bpf_map_lookup_elem(programs_.flows(side).get(), &address, &set);
+  return set;
+}
+
+// If the map is full, the phone's flows are not recorded, as when the programs find it so.
+void KernelFlows::write_set(FlowSide side, Ipv4 address, const bpf::FlowSet& set) {
+  bpf_map_update_elem(programs_.flows(side).get(), &address, &set, BPF_ANY);
+}
+
+// The programs' own. By a finer one, a flow could be dated ahead of theirs, and seem hours old to them.
+__u64 KernelFlows::flow_clock() const {
+  timespec time{};
+  clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
+  return (Seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec)).count();
+}
+
+}  // namespace tidemesh::os

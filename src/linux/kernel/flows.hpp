@@ -1,0 +1,34 @@
+#pragma once
+
+#include "linux/bpf/flow_store.hpp"
+#include "linux/kernel/last_flows.hpp"
+#include "linux/kernel/programs.hpp"
+
+namespace tidemesh::os {
+
+// The part of Forwarding that keeps phones' flows, in the programs' maps.
+class KernelFlows : public bpf::FlowStore {
+ public:
+  void choose_exits(const ExitChoice& choice) final;
+  std::vector<Ipv4> phones_with_flows(FlowSide side) final;
+  void forget_flows(FlowSide side, Ipv4 address) final;
+
+ protected:
+  // After a graceful restart, it begins with the last daemon's hosted flows.
+  KernelFlows(Programs& programs, const std::optional<Preserved>& last);
+  // Adds what that daemon's programs have recorded since. Call it just before they are replaced.
+  void catch_up_with_last_flows();
+
+ private:
+  bpf::FlowSet read_set(FlowSide side, Ipv4 address) final;
+  void write_set(Ipv4 address, const bpf::FlowSet& set) final { write_set(FlowSide::hosted, address, set); }
+  __u64 flow_clock() const final;
+  void add_last_flows();
+  void write_set(FlowSide side, Ipv4 address, const bpf::FlowSet& set);
+
+  Programs& programs_;
+  std::optional<LastFlows> last_;
+  std::vector<Ipv4> last_hosted_;
+};
+
+}  // namespace tidemesh::os
