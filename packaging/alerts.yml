@@ -26,6 +26,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The uplink of {{ $labels.instance }} is down, or gets no answers."}
 
+      - alert: TidemeshLastBorder
+        expr: count(tidemesh_working_borders == 1 and tidemesh_known_borders > 1) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Phones at {{ $value }} routers have only one working border left."}
+
       - alert: TidemeshSetUpFault
         expr: tidemesh_faults > 0
         for: 2m

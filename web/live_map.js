@@ -33,6 +33,21 @@ function troubleOf({ properties: { state, since, ready, disk, uplink_state: upli
   return ready ? "" : "catching up";
 }
 
+const rate = (kbps) => (kbps < 1000 ? `${number(kbps)} kbit/s` : `${number(kbps / 1000, 1)} Mbit/s`);
+
+function loadOf({ properties: { carries, uplink_state: uplink } }) {
+  return `${counted(carries.phones, "phone")}, ${rate(carries.kbps_in)} in, ${rate(carries.kbps_out)} out`
+    + (uplink === "ipv4_only" ? ", IPv4 only" : "");
+}
+
+function exitsOf({ exits, way_out: wayOut }) {
+  const uses = exits.map((exit) =>
+    `${exit.name ?? exit.id} (${counted(exit.connections, "connection")}${exit.takes_new ? ", and new ones" : ""}${exit.lost ? ", lost" : ""})`);
+  const end = wayOut.at(-1);
+  return (uses.length ? ` It leaves by ${uses.join(" and ")}.` : "")
+    + (end && end.outcome !== "leaves" ? ` Its way out ends at ${end.name ?? end.id}: ${end.outcome.replaceAll("_", " ")}.` : "");
+}
+
 // Each router in turn, outward from the first ones, with the neighbour that it was reached from.
 function* spread(first, around) {
   const seen = new Set(first);
@@ -125,10 +140,13 @@ function show(lines) {
   list("troubled", troubled.map((node) => `${node.label}: ${troubleOf(node)}`));
   list("bad-links", bad.slice(0, 5 * LISTED).map((link) =>
     `${label(link.source)} \u2013 ${label(link.target)}: ${lossOf(link) === 1 ? "down" : `${percent(lossOf(link))} lost`}`));
+  list("borders", nodes.filter((node) => node.properties.carries)
+    .sort((a, b) => b.properties.carries.kbps_in - a.properties.carries.kbps_in)
+    .map((node) => `${node.label}: ${[loadOf(node), troubleOf(node)].filter(Boolean).join(", ")}`));
   list("crowds", nodes.filter(phonesAt).sort((a, b) => phonesAt(b) - phonesAt(a)).slice(0, LISTED)
     .map((node) => `${node.label}: ${counted(phonesAt(node), "phone")}`));
 
-  if (!nodes.some((node) => ["working", "doubtful"].includes(node.properties.uplink_state))) {
+  if (!nodes.some((node) => ["working", "ipv4_only", "doubtful"].includes(node.properties.uplink_state))) {
     showVerdict("broken", "No router reports a way out to the internet");
   } else if (troubled.length) {
     showVerdict("void", `${counted(troubled.length, "router")} in trouble`);
@@ -155,14 +173,18 @@ async function search(what) {
   const last = hops.at(-1);
   if (!last) return [[], `No lease is known for ${what}.`];
   const [phone, place] = [`${last.address} (${last.phone})`, last.name ?? last.id];
-  const text = last.outcome === "delivers" ? `${phone} is at ${place}, ${counted(last.hop, "hop")} from here.`
+  const text = last.outcome === "delivers" ? `${phone} is at ${place}, ${counted(last.hop, "hop")} from here.${exitsOf(last)}`
     : `The trace to ${phone} ends at ${place}: ${last.outcome.replace("_", " ")}.`;
-  return [hops.map((hop) => hop.id), text];
+  return [(last.way_back?.length ? last.way_back : hops).map((hop) => hop.id), text];
 }
 
 function describe(index) {
   const node = nodes[index];
-  return `${node.label}: ${[node.properties.phones === null ? "" : counted(phonesAt(node), "phone"), troubleOf(node)].filter(Boolean).join(", ")}`;
+  const { phones, carries, exit, exit_name: exitName } = node.properties;
+  return `${node.label}: ${[
+    phones !== null && counted(phones, "phone"), exit && exit !== node.id && `exit ${exitName ?? exit}`,
+    carries && `carries ${loadOf(node)}`, troubleOf(node),
+  ].filter(Boolean).join(", ")}`;
 }
 
 const map = new DistrictMap(byId("map"), byId("tip"), describe);

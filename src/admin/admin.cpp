@@ -5,19 +5,22 @@
 namespace tidemesh::admin {
 
 Admin::Admin(Context& context, babel::Speaker& speaker, mesh::Mesh& mesh, mesh::Standings& standings,
-             mesh::Borders& borders)
+             mesh::Borders& known_borders)
     : context_(context),
       speaker_(speaker),
+      mesh_(mesh),
       channels_(context, mesh, *this),
       management_(context, speaker, mesh),
+      borders(known_borders),
       acquaintances(context, channels_,
                     [this](const Acquaintances::Entry& met) { installation.on_met(met); }),
       survey(context, speaker, mesh, channels_, acquaintances, [this] { return health(); }),
-      tracer(
-          context, speaker, mesh, channels_, [this](Ipv4 address) { return locate(address); },
-          [this](Ipv4 address) { return delivers(address); }),
+      tracer(context, speaker, mesh, channels_,
+             [this](const Tracer::Probe& probe) {
+               return probe.leg == Leg::out ? step_out(probe.wrapped_for) : step_to_phone(probe.address);
+             }),
       notices(context, channels_, [this] { switchover.on_notices(); }),
-      border(context, speaker, standings, borders),
+      border(context, speaker, standings, known_borders),
       switchover(context, notices, [this] { return views.status(); }) {}
 
 void Admin::on_neighbour_up(NeighbourId neighbour, RouterId id) {
@@ -64,14 +67,58 @@ Health Admin::health() const {
                 .ready = status.ready,
                 .disk_failing = !status.disk_error.empty() || installation.disk_failing(),
                 .uplink = installation.has_uplink ? border.role() : UplinkRole::none,
-                .phones = static_cast<uint32_t>(status.phones)};
+                .phones = static_cast<uint32_t>(status.phones),
+                .exit = borders.best(true),
+                .load = load()};
   std::ranges::transform(context_.settings.keys, std::back_inserter(health.keys), fingerprint);
   return health;
 }
 
-std::optional<LocationView> Admin::locate(Ipv4 address) const {
+std::optional<Load> Admin::load() const {
+  if (!installation.has_uplink) return std::nullopt;
+  Load load = views.let_out();
+  std::tie(load.kbps_in, load.kbps_out) = installation.uplink_kbps();
+  return load;
+}
+
+Tracer::Step Admin::step_to_phone(Ipv4 address) const {
   const std::vector<LeaseView> leases = views.leases(address);
-  return leases.empty() ? std::nullopt : leases.front().location;
+  const std::optional<LocationView> location = leases.empty() ? std::nullopt : leases.front().location;
+  if (!location) return {Hop::Outcome::unknown_phone};
+  if (!location->here) return {Hop::Outcome::no_route, location->router.hardware(), location->via};
+  if (!delivers(address)) return {Hop::Outcome::phone_gone};
+  return {.outcome = Hop::Outcome::delivers, .exits = exits_of(address), .wraps = views.wraps()};
+}
+
+Tracer::Step Admin::step_out(std::optional<ExitId> wrapped_for) const {
+  if (wrapped_for && wrapped_for != context_.id.hardware()) {
+    const mesh::Borders::Entry* entry = borders.find(*wrapped_for);
+    const auto next = entry != nullptr && entry->anchor ? mesh_.next_hop(*entry->anchor) : std::nullopt;
+    return {Hop::Outcome::no_route, *wrapped_for,
+            next ? std::optional(speaker_.next_hop(*next)) : std::nullopt};
+  }
+  return {.outcome = border.role() == UplinkRole::down ? Hop::Outcome::no_way_out : Hop::Outcome::leaves,
+          .via = wrapped_for ? std::nullopt : speaker_.default_route(true).via};
+}
+
+std::vector<ExitUse> Admin::exits_of(Ipv4 address) const {
+  std::vector<ExitUse> uses;
+  const auto use_of = [&](ExitId exit) -> ExitUse& {
+    const auto found = std::ranges::find(uses, exit, &ExitUse::exit);
+    return found != uses.end() ? *found : uses.emplace_back(ExitUse{exit});
+  };
+  for (const bool v4 : {true, !context_.settings.pool.ipv6}) {
+    if (const std::optional<ExitId> best = borders.best(v4)) use_of(*best).takes_new = true;
+  }
+  for (const Flow& flow : context_.host.forwarding().flows(FlowSide::hosted, address)) {
+    if (!flow.exit || flow.closing || flow.state == Flow::State::ended) continue;
+    ExitUse& use = use_of(*flow.exit);
+    ++use.flows;
+    use.lost |= !borders.serves(use.exit, flow.v4());
+  }
+  std::ranges::stable_sort(uses, std::greater(), &ExitUse::flows);
+  uses.resize(std::min(uses.size(), Hop::kMostExits));
+  return uses;
 }
 
 // A location stays where a phone was last seen, so it does not show that the phone is still there.

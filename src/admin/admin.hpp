@@ -18,7 +18,9 @@ class Admin final : Channels::Listener {
     std::function<bool()> settled;              // ready, and behind no neighbour
     std::function<std::set<uint32_t>()> seats;  // the routers in the lease file
     std::function<bool(Mac, Ipv4)> hosts = [](Mac, Ipv4) { return true; };
-    std::function<bool(Ipv4)> routed;  // to some router, whether or not it has a lease
+    std::function<bool(Ipv4)> routed;                       // to some router, whether or not it has a lease
+    std::function<bool()> wraps = [] { return false; };     // phones' packets name their exits
+    std::function<Load()> let_out = [] { return Load(); };  // without the rates
   };
   // What only the shell knows.
   struct Installation {
@@ -27,11 +29,12 @@ class Admin final : Channels::Listener {
     std::function<bool()> access_up = [] { return true; };
     std::function<bool()> disk_failing = [] { return false; };  // for a file other than the leases'
     std::function<void(const Acquaintances::Entry&)> on_met = [](const Acquaintances::Entry&) {};
+    std::function<std::pair<uint32_t, uint32_t>()> uplink_kbps = [] { return std::pair(0U, 0U); };  // in, out
     std::function<Staged()> staged = [] { return Staged(); };
   };
 
   Admin(Context& context, babel::Speaker& speaker, mesh::Mesh& mesh, mesh::Standings& standings,
-        mesh::Borders& borders);
+        mesh::Borders& known_borders);
 
   void on_neighbour_up(NeighbourId neighbour, RouterId id);
   void on_neighbour_down(NeighbourId neighbour);
@@ -41,6 +44,7 @@ class Admin final : Channels::Listener {
   bool on_direct(NeighbourId from, Reader in);
 
   Health health() const;
+  std::optional<Load> load() const;  // of a border
   // The router at the far end of a link, if it is a tidemesh neighbour that is up.
   std::optional<RouterId> router_at(const NextHop& hop) const;
 
@@ -50,15 +54,19 @@ class Admin final : Channels::Listener {
  private:
   void on_parcel(NeighbourId from, Bytes message) override;
   void on_idle(NeighbourId neighbour) override;
-  std::optional<LocationView> locate(Ipv4 address) const;
+  Tracer::Step step_to_phone(Ipv4 address) const;
+  Tracer::Step step_out(std::optional<ExitId> wrapped_for) const;
+  std::vector<ExitUse> exits_of(Ipv4 address) const;
   bool delivers(Ipv4 address) const;
 
   Context& context_;
   const babel::Speaker& speaker_;
+  const mesh::Mesh& mesh_;
   Channels channels_;
   Management management_;
 
  public:
+  const mesh::Borders& borders;
   Acquaintances acquaintances;
   Survey survey;
   Tracer tracer;

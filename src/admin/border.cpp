@@ -69,11 +69,10 @@ UplinkRole Border::role() const {
 }
 
 Upstreams Border::ways_out() const {
-  const std::vector<RouteView> routes = speaker_.routes();
   const auto way = [&](bool v4) {
-    const auto route = std::ranges::find(routes, Prefix{.v4 = v4}, &RouteView::prefix);
-    if (route == routes.end() || route->metric == babel::kInfinity) return Upstream::down;
-    return route->metric >= babel::kLastResort ? Upstream::doubtful : Upstream::working;
+    const uint16_t metric = speaker_.default_route(v4).metric;
+    if (metric == babel::kInfinity) return Upstream::down;
+    return metric >= babel::kLastResort ? Upstream::doubtful : Upstream::working;
   };
   return {way(true), way(!context_.settings.pool.ipv6)};
 }

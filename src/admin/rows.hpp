@@ -16,6 +16,15 @@ struct Staged {
   auto fields() { return std::tie(label, terms); }
 };
 
+// What a border has lately let out.
+struct Load {
+  uint32_t phones = 0;
+  uint32_t flows = 0;
+  uint32_t kbps_in = 0;
+  uint32_t kbps_out = 0;
+  auto fields() { return std::tie(phones, flows, kbps_in, kbps_out); }
+};
+
 // What only a router that is up can say of itself.
 struct Health {
   std::string version;
@@ -25,7 +34,9 @@ struct Health {
   bool disk_failing = false;
   UplinkRole uplink{};
   uint32_t phones = 0;
-  auto fields() { return std::tie(version, keys, staged, ready, disk_failing, uplink, phones); }
+  std::optional<uint32_t> exit;  // for its phones' new IPv4 connections
+  std::optional<Load> load;
+  auto fields() { return std::tie(version, keys, staged, ready, disk_failing, uplink, phones, exit, load); }
 };
 
 // Reported by the end with the lower id. Both shares are 0 for a link that has failed lately.

@@ -5,24 +5,49 @@
 namespace tidemesh::admin {
 namespace {
 
+using enum Hop::Outcome;
+
 // A probe crosses the longest district and is answered in about this time.
 constexpr Duration kFirstRetry = 1200ms;
 
+std::optional<Leg> leg_after(Leg leg, Hop::Outcome outcome, Leg last) {
+  if (leg >= last) return std::nullopt;
+  if (leg == Leg::to_phone && outcome == delivers) return Leg::out;
+  return leg == Leg::out && outcome == leaves ? std::optional(Leg::back) : std::nullopt;
+}
+
+// The path may have changed between two probes, so only an unbroken chain counts. Gives its last hop, if it
+// is whole.
+const Hop* complete(Path& path, uint32_t first) {
+  std::set<uint32_t> seen;
+  uint32_t expected = first;
+  for (auto hop = path.hops.begin(); hop != path.hops.end(); ++hop) {
+    if (hop->first != seen.size() || hop->second.hardware != expected) break;
+    path.loops = !seen.insert(expected).second;
+    expected = hop->second.next;
+    if (!path.loops && hop->second.outcome == forwards) continue;
+    path.hops.erase(std::next(hop), path.hops.end());
+    return &hop->second;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
-std::shared_ptr<const Trace> Tracer::start(Ipv4 address) {
-  auto trace = std::make_shared<Trace>(Trace{.address = address, .finished = running_.size() >= kMaxTraces});
+std::shared_ptr<const Trace> Tracer::begin(Trace wanted, Duration limit, size_t most_running) {
+  auto trace = std::make_shared<Trace>(std::move(wanted));
+  trace->finished = running_.size() >= most_running;
   if (trace->finished) return trace;
   Running& running = running_[++next_number_];
   running.trace = trace;
-  running.began = context_.now;
+  running.deadline = context_.now + limit;
   send(next_number_);
   return trace;
 }
 
 void Tracer::send(uint32_t number) {
   Running& running = running_.at(number);
-  const Duration left = running.began + kLimit - context_.now;
+  const Duration left = running.deadline - context_.now;
   if (left <= 0s) {
     running.trace->finished = true;
     running_.erase(number);
@@ -30,35 +55,40 @@ void Tracer::send(uint32_t number) {
   }
   context_.after(running.timer, std::min(left, RoundTrip::backed_off(kFirstRetry, running.attempt++)),
                  [this, number] { send(number); });
-  on_report({context_.id, number, 0, follow({context_.id, number, running.trace->address})});
+  follow({.origin = context_.id,
+          .trace = number,
+          .address = running.trace->address,
+          .last_leg = running.trace->last_leg});
 }
 
-Hop Tracer::follow(Probe probe) {
-  Hop hop{context_.id.hardware(), context_.settings.name, Hop::Outcome::unknown_phone};
-  const std::optional<LocationView> location = locate_(probe.address);
-  if (!location) return hop;
-  hop.next = location->router.hardware();
-  hop.outcome = Hop::Outcome::no_route;
-  if (location->here)
-    hop.outcome = delivers_(probe.address) ? Hop::Outcome::delivers : Hop::Outcome::phone_gone;
-  if (location->here || !location->via) return hop;
-  hop.outcome = Hop::Outcome::stock_neighbour;
+void Tracer::follow(Probe probe) {
+  const Step step = look_up_(probe);
+  Report report{probe.origin, probe.trace, probe.distance, probe.leg};
+  Hop& hop = report.hop;
+  hop = {context_.id.hardware(),
+         context_.settings.name,
+         step.via ? stock_neighbour : step.outcome,
+         step.toward,
+         0,
+         step.exits};
   for (const NeighbourId neighbour : channels_.neighbours()) {
-    if (speaker_.next_hop(neighbour) != *location->via) continue;
-    hop.outcome = Hop::Outcome::forwards;
+    if (speaker_.next_hop(neighbour) != step.via) continue;
+    hop.outcome = forwards;
     hop.next = channels_.id_of(neighbour).hardware();
     hop.cost = speaker_.cost(neighbour);
     if (++probe.distance != 0) channels_.send(neighbour, encode(probe));
   }
-  return hop;
-}
-
-void Tracer::on_message(NeighbourId from, const Probe& probe) {
-  on_message(from, Report{probe.origin, probe.trace, probe.distance, follow(probe)});
+  pass_back(report);
+  const std::optional<Leg> next = leg_after(probe.leg, hop.outcome, probe.last_leg);
+  if (!next) return;
+  probe.leg = *next;
+  probe.distance = 0;
+  if (step.wraps && !step.exits.empty()) probe.wrapped_for = step.exits.front().exit;
+  follow(probe);
 }
 
 // A trace is wanted when links are bad, so reports go back by the channels, which repeat what is lost.
-void Tracer::on_message(NeighbourId /*from*/, Report report) {
+void Tracer::pass_back(Report report) {
   if (report.origin == context_.id) return on_report(report);
   const std::optional<Anchor> origin = mesh_.find(report.origin);
   const std::optional<NeighbourId> next = origin ? mesh_.next_hop(*origin) : std::nullopt;
@@ -69,20 +99,19 @@ void Tracer::on_report(const Report& report) {
   const auto running = running_.find(report.trace);
   if (running == running_.end()) return;
   Trace& trace = *running->second.trace;
-  trace.hops[report.distance] = report.hop;
-  // The path may have changed between two probes, so only an unbroken chain counts.
-  std::set<uint32_t> seen;
-  uint32_t expected = context_.id.hardware();
-  for (auto hop = trace.hops.begin(); hop != trace.hops.end(); ++hop) {
-    if (hop->first != seen.size() || hop->second.hardware != expected) return;
-    trace.loops = !seen.insert(expected).second;
-    expected = hop->second.next;
-    if (!trace.loops && hop->second.outcome == Hop::Outcome::forwards) continue;
-    trace.hops.erase(std::next(hop), trace.hops.end());
-    trace.finished = true;
-    running_.erase(running);
-    return;
+  if (report.leg > trace.last_leg) return;
+  trace.paths.at(static_cast<size_t>(report.leg)).hops[report.distance] = report.hop;
+  size_t whole = 0;
+  uint32_t first = context_.id.hardware();
+  for (std::optional leg = Leg::to_phone; leg;) {
+    const Hop* last = complete(trace.paths.at(whole++), first);
+    if (last == nullptr) return;
+    first = last->hardware;
+    leg = leg_after(*leg, last->outcome, trace.last_leg);
   }
+  std::fill(trace.paths.begin() + whole, trace.paths.end(), Path{});
+  trace.finished = true;
+  running_.erase(running);
 }
 
 }  // namespace tidemesh::admin

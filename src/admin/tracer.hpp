@@ -4,29 +4,60 @@
 
 namespace tidemesh::admin {
 
-// What one router on the way does with packets for a phone.
+// A border by which a phone's connections leave, or its next one would.
+struct ExitUse {
+  ExitId exit = 0;
+  uint32_t flows = 0;
+  bool takes_new = false;
+  bool lost = false;
+  auto fields() { return std::tie(exit, flows, takes_new, lost); }
+};
+
+// What one router on the way does with a phone's packets.
 struct Hop {
-  enum class Outcome : uint8_t { forwards, delivers, no_route, unknown_phone, stock_neighbour, phone_gone };
+  enum class Outcome : uint8_t {
+    forwards,
+    delivers,
+    no_route,
+    unknown_phone,
+    stock_neighbour,
+    phone_gone,
+    leaves,
+    no_way_out
+  };
+  static constexpr size_t kMostExits = 16;
 
   uint32_t hardware = 0;
   std::string name;
   Outcome outcome{};
-  uint32_t next = 0;  // the router that it forwards to; with no route, the one that it cannot reach
-  uint16_t cost = 0;  // of that link
-  auto fields() { return std::tie(hardware, name, outcome, next, cost); }
+  uint32_t next = 0;           // the router that it forwards to; with no route, the one that it cannot reach
+  uint16_t cost = 0;           // of that link
+  std::vector<ExitUse> exits;  // if it delivers; the busiest first
+  auto fields() { return std::tie(hardware, name, outcome, next, cost, exits); }
+};
+
+// From the router that asks to the phone, from there to the phone's busiest exit, and back to the phone.
+enum class Leg : uint8_t { to_phone, out, back };
+
+struct Path {
+  std::map<uint8_t, Hop> hops;  // by distance; a gap is a router that did not answer
+  bool loops = false;
 };
 
 struct Trace {
+  const Path& path(Leg leg) const { return paths.at(static_cast<size_t>(leg)); }
+
   Ipv4 address;
-  std::map<uint8_t, Hop> hops;  // by distance; a gap is a router that did not answer
-  bool loops = false;
+  Leg last_leg{};
+  std::array<Path, 3> paths;
   bool finished = false;
 };
 
-// Follows the host route to a phone. A probe goes from router to router as packets would, and each reports.
+// Follows a phone's packets. A probe goes from router to router as they would, and each reports.
 class Tracer {
  public:
   static constexpr Duration kLimit = 4s;
+  static constexpr Duration kGlanceLimit = 1s;
   static constexpr size_t kMaxTraces = 16;
 
   struct Probe {
@@ -35,54 +66,70 @@ class Tracer {
     uint32_t trace = 0;
     Ipv4 address;
     uint8_t distance = 0;
-    auto fields() { return std::tie(origin, trace, address, distance); }
+    Leg leg{};
+    Leg last_leg{};
+    std::optional<ExitId> wrapped_for;  // on the way out; with none it follows the default route
+    auto fields() { return std::tie(origin, trace, address, distance, leg, last_leg, wrapped_for); }
   };
   struct Report {
     static constexpr Topic kTopic = Topic::report;
     RouterId origin;
     uint32_t trace = 0;
     uint8_t distance = 0;
+    Leg leg{};
     Hop hop;
     uint8_t hops_left = 255;
-    auto fields() { return std::tie(origin, trace, distance, hop, hops_left); }
+    auto fields() { return std::tie(origin, trace, distance, leg, hop, hops_left); }
   };
   using Message = std::variant<Probe, Report>;
-  using Locate = std::function<std::optional<LocationView>(Ipv4)>;
+
+  // What this router's tables say of a packet. Unless there is a `via`, the path ends with that outcome.
+  struct Step {
+    Hop::Outcome outcome{};
+    uint32_t toward = 0;
+    std::optional<NextHop> via;
+    std::vector<ExitUse> exits;
+    bool wraps = false;  // the packets of the phone that it delivers to
+  };
 
   Tracer(Context& context, const babel::Speaker& speaker, const mesh::Mesh& mesh, Channels& channels,
-         Locate locate, std::function<bool(Ipv4)> delivers)
+         std::function<Step(const Probe&)> look_up)
       : context_(context),
         speaker_(speaker),
         mesh_(mesh),
         channels_(channels),
-        locate_(std::move(locate)),
-        delivers_(std::move(delivers)) {}
+        look_up_(std::move(look_up)) {}
 
   // The result fills in as reports come. It is finished at once if too many traces are running.
-  std::shared_ptr<const Trace> start(Ipv4 address);
+  std::shared_ptr<const Trace> start(Ipv4 address) { return begin({address, Leg::back}, kLimit, kMaxTraces); }
+  // Goes only as far as the phone, gives up sooner, and leaves room for whole traces.
+  std::shared_ptr<const Trace> glance(Ipv4 address) {
+    return begin({address, Leg::to_phone}, kGlanceLimit, kMaxTraces / 2);
+  }
 
-  void on_message(NeighbourId from, const Probe& probe);
-  void on_message(NeighbourId from, Report report);
+  void on_message(NeighbourId /*from*/, const Probe& probe) { follow(probe); }
+  void on_message(NeighbourId /*from*/, const Report& report) { pass_back(report); }
 
  private:
   struct Running {
     std::shared_ptr<Trace> trace;
-    Time began;
+    Time deadline;
     unsigned attempt = 0;
     Timer timer;
   };
 
+  std::shared_ptr<const Trace> begin(Trace wanted, Duration limit, size_t most_running);
   void send(uint32_t number);
+  // Reports, and passes the probe on if packets would go on.
+  void follow(Probe probe);
+  void pass_back(Report report);
   void on_report(const Report& report);
-  // Passes the probe on, if packets would go on.
-  Hop follow(Probe probe);
 
   Context& context_;
   const babel::Speaker& speaker_;
   const mesh::Mesh& mesh_;
   Channels& channels_;
-  const Locate locate_;
-  const std::function<bool(Ipv4)> delivers_;
+  const std::function<Step(const Probe&)> look_up_;
   std::map<uint32_t, Running> running_;
   uint32_t next_number_ = 0;
 };

@@ -504,15 +504,22 @@ Time PrefixRoutes::flush() {
   return due;
 }
 
+RouteView PrefixRoutes::view_of(const Prefix& prefix) const {
+  const auto index = table_.find(prefix);
+  if (!index) return {.prefix = prefix, .metric = kInfinity};
+  const Destination& destination = table_[*index];
+  RouteView view{prefix, destination.originated() ? context_.id : destination.origin,
+                 destination.advertised.seqno, destination.advertised.metric};
+  if (destination.installed == Installed::route) view.via = neighbours_.find(destination.next_hop)->at;
+  return view;
+}
+
 std::vector<RouteView> PrefixRoutes::views() const {
   std::vector<RouteView> views;
   table_.for_each([&](Index index) {
     const Destination& destination = table_[index];
-    if (!destination.local && destination.installed == Installed::nothing) return;
-    RouteView view{destination.prefix, destination.originated() ? context_.id : destination.origin,
-                   destination.advertised.seqno, destination.advertised.metric};
-    if (destination.installed == Installed::route) view.via = neighbours_.find(destination.next_hop)->at;
-    views.push_back(view);
+    if (destination.local || destination.installed != Installed::nothing)
+      views.push_back(view_of(destination.prefix));
   });
   std::ranges::sort(views, {}, &RouteView::prefix);
   return views;

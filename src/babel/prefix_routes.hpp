@@ -29,6 +29,7 @@ class PrefixRoutes {
   void poll();
   Time flush();
   std::vector<RouteView> views() const;
+  RouteView view_of(const Prefix& prefix) const;
 
  private:
   using Index = RouteTable::Index;

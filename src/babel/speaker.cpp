@@ -177,4 +177,6 @@ std::vector<NeighbourView> Speaker::neighbours() const { return parts_->neighbou
 
 std::vector<RouteView> Speaker::routes() const { return parts_->routes.views(); }
 
+RouteView Speaker::default_route(bool v4) const { return parts_->routes.view_of({.v4 = v4}); }
+
 }  // namespace tidemesh::babel

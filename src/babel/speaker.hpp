@@ -112,6 +112,8 @@ class Speaker {
 
   std::vector<NeighbourView> neighbours() const;
   std::vector<RouteView> routes() const;
+  // Its metric is infinite if there is none.
+  RouteView default_route(bool v4) const;
 
  private:
   class Parts;

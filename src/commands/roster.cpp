@@ -124,6 +124,7 @@ std::shared_ptr<const Roster::List> Roster::list() {
     if (!row.health) continue;
     list->entries.push_back(
         {row, true, list->asked - Seconds(row.seconds), list->asked, answers[row.hardware] > 1});
+    if (row.health->load) list->border_names[row.hardware] = row.name;
     if (row.links.size() == Row::kMostLinks)
       std::ranges::copy(other_links[row.hardware], std::back_inserter(list->entries.back().row.links));
   }
@@ -187,7 +188,16 @@ std::set<uint32_t> Roster::known() const {
   return ids;
 }
 
-Json router_line(const Roster::Entry& entry, const std::optional<Prefix>& management) {
+Json load_line(const std::optional<admin::Load>& load) {
+  if (!load) return nullptr;
+  return {{"phones", load->phones},
+          {"connections", load->flows},
+          {"kbps_in", load->kbps_in},
+          {"kbps_out", load->kbps_out}};
+}
+
+Json router_line(const Roster::Entry& entry, const Roster::List& list,
+                 const std::optional<Prefix>& management) {
   const Row& row = entry.row;
   Json line{{"id", short_id(row.hardware)},
             {"name", row.name.empty() ? Json() : Json(row.name)},
@@ -196,7 +206,8 @@ Json router_line(const Roster::Entry& entry, const std::optional<Prefix>& manage
             {"last_seen", text_or_null(entry.last_seen)},
             {"address", management ? Json(admin::management_address(*management, row.hardware)) : Json()},
             {"shares_id", entry.shares_id}};
-  for (const char* key : {"version", "keys", "staged", "ready", "phones", "disk", "uplink"})
+  for (const char* key :
+       {"version", "keys", "staged", "ready", "phones", "disk", "uplink", "carries", "exit", "exit_name"})
     line[key] = nullptr;
   if (!row.health) return line;
   const admin::Health& health = *row.health;
@@ -208,6 +219,10 @@ Json router_line(const Roster::Entry& entry, const std::optional<Prefix>& manage
   line["phones"] = health.phones;
   line["disk"] = health.disk_failing ? "failing" : "ok";
   line["uplink"] = uplink_word(health.uplink);
+  line["carries"] = load_line(health.load);
+  if (!health.exit) return line;
+  line["exit"] = short_id(*health.exit);
+  if (list.border_names.contains(*health.exit)) line["exit_name"] = list.border_names.at(*health.exit);
   return line;
 }
 
@@ -221,7 +236,7 @@ std::vector<Json> topology_lines(const Roster::Entry& entry, const Roster::List&
                                  const std::optional<Prefix>& management) {
   const Row& row = entry.row;
   const std::string id = short_id(row.hardware);
-  Json properties = router_line(entry, management);
+  Json properties = router_line(entry, list, management);
   properties.erase("id");
   properties["uplink_state"] = std::exchange(properties["uplink"], !properties["uplink"].is_null());
   if (row.position)

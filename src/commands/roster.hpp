@@ -23,6 +23,7 @@ class Roster {
   // In order of name.
   struct List {
     WallTime asked;
+    std::map<uint32_t, std::string> border_names;
     std::vector<Entry> entries;
     std::set<uint32_t> ids;
     std::set<uint32_t> up;
@@ -59,7 +60,9 @@ class Roster {
 // Null for a router with no uplink.
 Json uplink_word(admin::UplinkRole role);
 // The lines of `routers`, and those of `topology` for one router: its node and then its links.
-Json router_line(const Roster::Entry& entry, const std::optional<Prefix>& management);
+Json load_line(const std::optional<admin::Load>& load);
+Json router_line(const Roster::Entry& entry, const Roster::List& list,
+                 const std::optional<Prefix>& management);
 std::vector<Json> topology_lines(const Roster::Entry& entry, const Roster::List& list,
                                  const std::optional<Prefix>& management);
 

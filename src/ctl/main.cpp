@@ -54,6 +54,7 @@ int run(Options options) {
     backup::restore(options.request["what"], options.socket, options.request.contains("force"));
     return 0;
   }
+  if (command == "find") options.request["exits"] = true;
   // Names may have to be gathered, which a script that reads ids does not need.
   if (!options.json && (command == "routes" || command == "leases" || command == "find"))
     options.request["names"] = true;
@@ -82,10 +83,11 @@ void declare_commands(CLI::App& app, Json& request) {
        "Its id")
       ->required();
   app.add_subcommand("topology", "Routers and links, as a NetJSON NetworkGraph");
-  text(app.add_subcommand("find", "Where a phone is, since when, and by which next hop"), "what",
+  text(app.add_subcommand("find", "Where a phone is, since when, and which borders it leaves by"), "what",
        "An IP or MAC address")
       ->required();
-  text(app.add_subcommand("trace", "The path to a phone, and where it fails"), "what", "An IP or MAC address")
+  text(app.add_subcommand("trace", "The path to a phone, on to the internet and back, and where it fails"),
+       "what", "An IP or MAC address")
       ->required();
   CLI::App* ban = app.add_subcommand("ban", "Shut a phone out of the whole district");
   text(ban, "what", "A MAC address")->required();

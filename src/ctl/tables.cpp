@@ -95,6 +95,25 @@ Row conflict_row(const Json& line) {
           cell(line.at("loser")), cell(line.at("settled")), span(line.at("age_s"))};
 }
 
+std::string counted(const Json& count, std::string_view thing) {
+  return fmt::format("{} {}{}", cell(count), thing, count == 1 ? "" : "s");
+}
+
+std::string describe_load(const Json& load) {
+  return fmt::format("{} of {}, {} kbit/s in, {} out", counted(load.at("connections"), "connection"),
+                     counted(load.at("phones"), "phone"), cell(load.at("kbps_in")),
+                     cell(load.at("kbps_out")));
+}
+
+void add_exits(const Json& line, std::vector<Row>& rows) {
+  for (const Json& exit : line.value("exits", Json())) {
+    rows.push_back({"exit", fmt::format("{}: {}{}{}", name_or_id(exit, "name", "id"),
+                                        counted(exit.at("connections"), "connection"),
+                                        exit.at("takes_new") ? ", and new ones" : "",
+                                        exit.at("lost") ? "; LOST, so they wait for it" : "")});
+  }
+}
+
 Row router_row(const Json& line) {
   std::string keys;
   for (const Json& key : line.at("keys")) keys += (keys.empty() ? "" : ",") + cell(key);
@@ -104,6 +123,8 @@ Row router_row(const Json& line) {
   const bool up = line.at("state") == "up";
   if (!up && line.at("since").is_null() && !line.at("last_seen").is_null())
     note = "was in reach at " + cell(line.at("last_seen"));
+  if (const Json load = line.value("carries", Json()); note.empty() && !load.is_null())
+    note = "carries " + describe_load(load);
   return {cell(line.at("name")),
           cell(line.at("id")),
           up                           ? "up"
@@ -117,6 +138,7 @@ Row router_row(const Json& line) {
           cell(line.at("uplink")),
           cell(line.at("staged")),
           cell(line.at("address")),
+          line.contains("exit") ? name_or_id(line, "exit_name", "exit") : "-",
           note};
 }
 
@@ -126,7 +148,9 @@ Row hop_row(const Json& line) {
       {"delivers", "delivers to {address} ({phone})"},
       {"banned", "FAILS: {phone} is here, but banned"},
       {"phone_gone", "FAILS: {phone} was last here, but is no longer served here"},
-      {"no_route", "FAILS: no route to {next}, where the phone was last"},
+      {"no_route", "FAILS: no route to {next}"},
+      {"leaves", "lets it out to the internet"},
+      {"no_way_out", "FAILS: has no way out to the internet"},
       {"unknown_phone", "FAILS: does not know where {address} is"},
       {"loop", "FAILS: a loop, on to {next} again"},
       {"no_answer", "UNKNOWN: its daemon did not answer, though packets may still pass"},
@@ -214,6 +238,15 @@ std::string format_status(const Json& status) {
     rows.push_back({"way out, IPv6", ways_out.at(by_ipv6)});
   }
   if (!status.at("uplink_state").is_null()) rows.push_back({"upstream", cell(status.at("uplink_state"))});
+  for (const auto& [key, heading] : {std::pair("exit_ipv4", "exit"), {"exit_ipv6", "exit, IPv6"}}) {
+    if (const Json exit = status.value(key, Json()); !exit.is_null())
+      rows.push_back({heading, name_or_id(exit, "name", "id")});
+  }
+  if (status.value("known_borders", 0) != 0)
+    rows.push_back({"working borders", fmt::format("{} of {}", cell(status.at("working_borders")),
+                                                   cell(status.at("known_borders")))});
+  if (const Json load = status.value("carries", Json()); !load.is_null())
+    rows.push_back({"carries", describe_load(load)});
   for (const Json& fault : status.value("faults", Json::array())) rows.push_back({"FAULT", cell(fault)});
   if (status.at("held"))
     rows.push_back({"held", status.at("staged").is_null() ? "yes, with nothing staged"
@@ -248,7 +281,7 @@ std::string format_list(const std::string& command, const std::vector<Json>& lin
       {"leases", {{"ADDRESS", "PHONE", "STATE", "LEFT", "ROUTER", "SINCE", "VIA"}, lease_row}},
       {"routers",
        {{"NAME", "ID", "STATE", "SINCE", "VERSION", "KEYS", "PHONES", "DISK", "UPLINK", "STAGED", "ADDRESS",
-         "NOTE"},
+         "EXIT", "NOTE"},
         router_row}},
       {"trace", {{"HOP", "ROUTER", "COST", "WHAT IT DOES"}, hop_row}},
       {"bans", {{"PHONE", "NOTE"}, ban_row}},
@@ -258,6 +291,20 @@ std::string format_list(const std::string& command, const std::vector<Json>& lin
   std::vector<Row> rows{table.heading};
   std::ranges::transform(lines, std::back_inserter(rows), table.row);
   return aligned(rows);
+}
+
+std::string format_trace(const std::vector<Json>& lines) {
+  std::string text = format_list("trace", lines);
+  if (lines.empty()) return text;
+  std::vector<Row> exits;
+  add_exits(lines.back(), exits);
+  if (!exits.empty()) text += '\n' + aligned(exits);
+  for (const auto& [key, heading] :
+       {std::pair("way_out", "From the phone to the internet"), {"way_back", "And back"}}) {
+    if (const auto hops = lines.back().value(key, std::vector<Json>()); !hops.empty())
+      text += fmt::format("\n{}:\n{}", heading, format_list("trace", hops));
+  }
+  return text;
 }
 
 std::string format_found(const Json& lease) {
@@ -279,6 +326,7 @@ std::string format_found(const Json& lease) {
   if (!location.at("here"))
     rows.push_back({"next hop", location.at("via").is_null() ? "none: this router has no route to that one"
                                                              : cell(location.at("via"))});
+  add_exits(lease, rows);
   return aligned(rows);
 }
 
@@ -298,6 +346,7 @@ std::string format_answer(const std::string& command, const std::vector<Json>& l
         "{}.\n",
         cell(lines.at(0).at("switching")), cell(lines.at(0).at("left_behind")), cell(lines.at(0).at("down")));
   }
+  if (command == "trace") return format_trace(lines);
   if (command != "find") return format_list(command, lines);
   std::string text;
   for (const Json& lease : lines) text += (text.empty() ? "" : "\n") + format_found(lease);

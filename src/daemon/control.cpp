@@ -71,7 +71,7 @@ Reply Control::dispatch(const Json& request) {
   if (command == "neighbours") return list(router.neighbours());
   if (command == "routes") return list(router.routes());
   if (command == "leases") return all_leases(sample_in(request));
-  if (command == "find") return list(source_.commands->find(request.value("what", "")));
+  if (command == "find") return find(request);
   if (command == "conflicts") return list(router.conflicts());
   if (command == "metrics") return {one_object({{"text", metrics()}})};
   if (command == "monitor") return monitor(request);
@@ -106,6 +106,13 @@ Reply Control::list(std::vector<View> views) {
   const size_t count = views.size();
   return {
       paged(count, [this, views = std::move(views)](size_t index) { return line_of(named(views[index])); })};
+}
+
+Reply Control::find(const Json& request) {
+  std::vector<LeaseView> leases = source_.commands->find(request.value("what", ""));
+  if (!request.value("exits", false)) return list(std::move(leases));
+  return source_.commands->with_exits(
+      leases, [this](std::vector<Json> lines) { return list(std::move(lines)).answer; });
 }
 
 Reply Control::all_leases(uint32_t sample) {

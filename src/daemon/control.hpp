@@ -35,6 +35,7 @@ class Control {
   Reply on_request(std::string_view line);
   Reply dispatch(const Json& request);
   Reply on_scrape(std::string_view request);
+  Reply find(const Json& request);
   Reply all_leases(uint32_t sample);
   Reply monitor(const Json& request);
   std::string metrics() const;

@@ -69,6 +69,14 @@ std::string format_metrics(const Json& status, const Json& neighbours) {
             status["way_out"] != "none");
   out.gauge("default_route_doubtful", "1 while that route ends at an uplink that does not answer.",
             status["way_out"] == "doubtful");
+  out.gauge("known_borders", "Borders in reach, or lost in the last ten minutes.", status["known_borders"]);
+  out.gauge("working_borders", "Those that are in reach, and whose provider answers.",
+            status["working_borders"]);
+  out.family("exit", "gauge", "The border that a new connection from here takes.");
+  for (const std::string family : {"ipv4", "ipv6"}) {
+    if (const Json& exit = status["exit_" + family]; !exit.is_null())
+      out.sample(1, {{"family", family}, {"border", exit["id"]}});
+  }
   out.gauge("bans", "MAC addresses that are banned.", status["bans"]);
   out.gauge("phones", "Phones hosted here.", status["phones"]);
   out.gauge("conflicts", "Conflicts not yet settled.", status["conflicts"]);
@@ -78,6 +86,8 @@ std::string format_metrics(const Json& status, const Json& neighbours) {
   out.gauge("faults", "Things on this router that its operator must mend.", status["faults"].size());
   if (!status["uplink"].is_null()) {
     out.gauge("uplink_working", "1 while the upstream passes its check.", status["uplink"]);
+    out.gauge("uplink_phones", "Phones with connections that leave here.", status["carries"]["phones"]);
+    out.gauge("uplink_connections", "Those connections.", status["carries"]["connections"]);
   }
   if (!status["history_error"].is_null())
     out.gauge("history_failing", "1 while history cannot be written.",

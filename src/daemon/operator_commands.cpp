@@ -28,12 +28,6 @@ std::string too_many_borders() {
       mesh::kMaxBorders);
 }
 
-const char* word_for(admin::Hop::Outcome outcome) {
-  constexpr std::array kWords{"forwards",        "delivers",   "no_route", "unknown_phone",
-                              "stock_neighbour", "phone_gone", "unknown"};
-  return kWords[std::min(static_cast<size_t>(outcome), kWords.size() - 1)];
-}
-
 }  // namespace
 
 OperatorCommands::OperatorCommands(const Config& config, const Hold& hold, Router& router,
@@ -131,6 +125,19 @@ void OperatorCommands::add_to_status(Json& status) {
   status["way_out_ipv4"] = word_of(ways.v4);
   status["way_out_ipv6"] = config_.settings.pool.ipv6 ? Json(word_of(ways.v6)) : Json();
   status["uplink_state"] = state.installation.has_uplink ? uplink_word(state.border.role()) : Json();
+  status["carries"] = load_line(state.load());
+  const auto exit_of = [&](bool v4) -> Json {
+    const std::optional<ExitId> best = state.borders.best(v4);
+    if (!best || (!v4 && !config_.settings.pool.ipv6)) return nullptr;
+    return {{"id", short_id(*best)}, {"name", name_of(RouterId::first_of(*best))}};
+  };
+  status["exit_ipv4"] = exit_of(true);
+  status["exit_ipv6"] = exit_of(false);
+  status["known_borders"] = state.borders.all().size();
+  status["working_borders"] =
+      std::ranges::count_if(state.borders.all(), [](const mesh::Borders::Entry& entry) {
+        return entry.anchor && entry.upstream.best() == Upstream::working;
+      });
   if (state.border.turned_away()) status["faults"].push_back(too_many_borders());
   const HoldWatch::State hold = hold_.look(os::now());
   status["held"] = hold.held;
@@ -174,8 +181,11 @@ Reply OperatorCommands::surveyed(bool links, std::function<Answer()> make) {
 }
 
 Reply OperatorCommands::with_names(const Reply& reply) {
-  if (!reply.answer || reply.endless || roster_.names_all_in_reach(id_.hardware())) return reply;
-  return surveyed(false, [answer = reply.answer] { return answer; });
+  if (reply.endless || roster_.names_all_in_reach(id_.hardware())) return reply;
+  return Reply::later([this, reply, since = os::now()]() -> Answer {
+    if (!admin().survey.refresh(since, false)) return nullptr;
+    return reply.answer ? reply.answer : reply.awaited();
+  });
 }
 
 Answer OperatorCommands::routers() {
@@ -183,7 +193,7 @@ Answer OperatorCommands::routers() {
   return paged(
       list->entries.size(),
       [this, list](size_t index) {
-        return line_of(router_line(list->entries[index], config_.settings.management));
+        return line_of(router_line(list->entries[index], *list, config_.settings.management));
       },
       4 * kPageRouters);
 }
@@ -197,13 +207,13 @@ Answer OperatorCommands::topology() {
       {"metric", "ETX"},
       {"router_id", short_id(id_.hardware())},
       {"label", fmt::format("tidemesh, seen from {} at {}", config_.settings.name, to_text(list->asked))}};
-  const auto lines_of = [this, list, graph](size_t index) {
+  const auto text_of = [this, list, graph](size_t index) {
     std::string text = index == 0 ? line_of({{"graph", graph}}) : "";
     for (const Json& line : topology_lines(list->entries[index], *list, config_.settings.management))
       text += line_of(line);
     return text;
   };
-  return paged(list->entries.size(), lines_of, kPageRouters);
+  return paged(list->entries.size(), text_of, kPageRouters);
 }
 
 std::optional<Ipv4> OperatorCommands::address_in(const std::string& what) const {
@@ -229,43 +239,31 @@ Reply OperatorCommands::trace(const std::string& what) {
   if (lease == leases.end()) return {once(std::string(kEnd))};
   const std::shared_ptr<const admin::Trace> running = admin().tracer.start(lease->address);
   return when([running] { return running->finished; },
-              [this, running, held = *lease] { return hops_of(*running, held); });
+              [this, running, phone = lease->phone] {
+                const std::vector<Json> lines = lines_of(*running, phone).all();
+                return paged(lines.size(), [lines](size_t index) { return line_of(lines[index]); });
+              });
 }
 
-Answer OperatorCommands::hops_of(const admin::Trace& trace, const LeaseView& lease) {
-  std::vector<Json> lines;
-  const auto name = [&](uint32_t hardware) { return name_of({uint64_t{hardware} << 40}); };
-  const auto add = [&](size_t distance, uint32_t hardware, Json named, const char* outcome) -> Json& {
-    return lines.emplace_back(Json{{"hop", distance},
-                                   {"id", short_id(hardware)},
-                                   {"name", std::move(named)},
-                                   {"outcome", outcome},
-                                   {"address", lease.address},
-                                   {"phone", lease.phone},
-                                   {"next", nullptr},
-                                   {"next_name", nullptr},
-                                   {"cost", nullptr}});
-  };
-  for (const auto& [distance, hop] : trace.hops) {
-    using enum admin::Hop::Outcome;
-    Json& line = add(distance, hop.hardware, hop.name,
-                     (hop.outcome == delivers || hop.outcome == phone_gone) && banned(lease.phone)
-                         ? "banned"
-                         : word_for(hop.outcome));
-    if (hop.outcome != forwards && hop.outcome != no_route) continue;
-    const auto after = trace.hops.find(distance + 1);
-    line["next"] = short_id(hop.next);
-    line["next_name"] = after != trace.hops.end() ? Json(after->second.name) : name(hop.next);
-    if (hop.outcome == no_route) continue;
-    line["cost"] = hop.cost;
-    if (after != trace.hops.end()) continue;
-    if (trace.loops) {
-      line["outcome"] = "loop";
-    } else {
-      add(distance + 1, hop.next, name(hop.next), "no_answer");
-    }
+Reply OperatorCommands::with_exits(const std::vector<LeaseView>& leases,
+                                   std::function<Answer(std::vector<Json>)> answer) {
+  std::vector<std::shared_ptr<const admin::Trace>> glances(leases.size());
+  for (size_t i = 0; i < leases.size(); ++i) {
+    if (leases[i].holder) glances[i] = admin().tracer.glance(leases[i].address);
   }
-  return paged(lines.size(), [lines](size_t index) { return line_of(lines[index]); });
+  const auto finished = [](const auto& glance) { return !glance || glance->finished; };
+  return when([=] { return std::ranges::all_of(glances, finished); },
+              [this, leases, glances, answer = std::move(answer)] {
+                std::vector<Json> lines(leases.begin(), leases.end());
+                for (size_t i = 0; i < lines.size(); ++i)
+                  lines[i]["exits"] = glances[i] ? lines_of(*glances[i], leases[i].phone).exits() : Json();
+                return answer(std::move(lines));
+              });
+}
+
+TraceLines OperatorCommands::lines_of(const admin::Trace& trace, Mac phone) {
+  return {trace, phone, banned(phone),
+          [this](uint32_t hardware) { return name_of(RouterId::first_of(hardware)); }};
 }
 
 Answer OperatorCommands::list_bans() const {

@@ -4,6 +4,7 @@
 #include "commands/past_neighbours.hpp"
 #include "commands/replies.hpp"
 #include "commands/roster.hpp"
+#include "commands/trace_lines.hpp"
 #include "daemon/bans.hpp"
 #include "daemon/config.hpp"
 #include "router/router.hpp"
@@ -21,6 +22,8 @@ class OperatorCommands {
   std::optional<Reply> on_request(const std::string& command, const Json& request);
   // Holds a reply back until the routers that it may mention have names.
   Reply with_names(const Reply& reply);
+  // Asks each lease's router for its phone's exits, and answers with the leases and those.
+  Reply with_exits(const std::vector<LeaseView>& leases, std::function<Answer(std::vector<Json>)> answer);
   void on_event(const Event& event);
   Time poll();
 
@@ -41,7 +44,7 @@ class OperatorCommands {
   Answer routers();
   Answer topology();
   Reply trace(const std::string& what);
-  Answer hops_of(const admin::Trace& trace, const LeaseView& lease);
+  TraceLines lines_of(const admin::Trace& trace, Mac phone);
   Reply ban(const Json& request);
   Answer list_bans() const;
   Reply history(const Json& request);

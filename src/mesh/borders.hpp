@@ -4,9 +4,6 @@
 
 namespace tidemesh::mesh {
 
-// A border's name, which outlasts its restarts: RouterId::hardware().
-using ExitId = uint32_t;
-
 inline constexpr size_t kMaxBorders = 256;
 
 // The district's borders as this router sees them, and its choice among them.

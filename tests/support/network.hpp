@@ -80,6 +80,7 @@ class RecordingHost : public Host, public Forwarding {
     prefixes[prefix] = via;
   }
   void forget_prefix(const Prefix& prefix) override { prefixes.erase(prefix); }
+  std::vector<Flow> flows(FlowSide, Ipv4) override { return every_phones_flows; }
   void pace(const NextHop& to, uint32_t ns_per_byte) override {
     outlets[router_at(to.address)].ns_per_byte = ns_per_byte;
   }
@@ -90,6 +91,7 @@ class RecordingHost : public Host, public Forwarding {
 
   std::vector<Packet> outbox;
   std::vector<std::string> problems;
+  std::vector<Flow> every_phones_flows;
   std::map<Ipv4, Anchor> hosts;
   std::map<Anchor, std::optional<NextHop>> anchors;
   std::map<Prefix, std::optional<NextHop>> prefixes;

@@ -23,12 +23,12 @@ class ListOfBorders : public testing::Test {
     net_[border].standings.publish(states, preference);
     net_.run(1s);
   }
-  std::optional<mesh::ExitId> best_at(size_t router, bool v4 = true) { return net_[router].borders.best(v4); }
+  std::optional<ExitId> best_at(size_t router, bool v4 = true) { return net_[router].borders.best(v4); }
   bool west_serves() { return net_[3].borders.serves(west_, true); }
 
   AdminNet net_ = town(12, 1);
-  const mesh::ExitId west_ = hardware_of(0);
-  const mesh::ExitId east_ = hardware_of(11);
+  const ExitId west_ = hardware_of(0);
+  const ExitId east_ = hardware_of(11);
 };
 
 TEST_F(ListOfBorders, TheBestIsChosenByStateThenPreferenceThenDistance) {

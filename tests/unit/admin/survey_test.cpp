@@ -142,16 +142,16 @@ TEST(Rows, TakeUnderTenBytesEachThoughNoTwoRoutersStartedTogether) {
   EXPECT_LT(bytes, 11'250);
 }
 
-admin::Trace trace_from(AdminNet& net, size_t router) {
+admin::Path trace_from(AdminNet& net, size_t router, admin::Leg leg = admin::Leg::to_phone) {
   const auto trace = net[router].admin.tracer.start({});
   EXPECT_TRUE(net.run_until([&] { return trace->finished; }, 4100ms));
-  return *trace;
+  return trace->path(leg);
 }
 
 TEST(Trace, ShowsThePathAndEachWayThatItCanFail) {
   AdminNet net = town(70, 1);
   for (size_t i = 0; i < net.size(); ++i) net[i].phone_at = net.context(69).id;
-  admin::Trace trace = trace_from(net, 0);
+  admin::Path trace = trace_from(net, 0);
   ASSERT_EQ(trace.hops.size(), 70);
   EXPECT_EQ(trace.hops[30].name, "lamp-30");
   EXPECT_EQ(trace.hops[69].outcome, Hop::Outcome::delivers);
@@ -167,13 +167,34 @@ TEST(Trace, ShowsThePathAndEachWayThatItCanFail) {
   EXPECT_EQ(trace.hops.at(0).next, hardware_of(69));
 }
 
+TEST(Trace, GoesOnToThePhonesBusiestExitThoughAnotherIsNearerAndComesBack) {
+  AdminNet net = town(10, 1);
+  for (size_t i = 0; i < net.size(); ++i) net[i].phone_at = net.context(2).id;
+  EXPECT_EQ(trace_from(net, 5, admin::Leg::out).hops.at(0).outcome, Hop::Outcome::no_way_out);
+  for (const size_t border : {0, 9}) net[border].admin.border.on_upstream(Upstream::working);
+  net.run(2s);
+  EXPECT_EQ(trace_from(net, 5, admin::Leg::out).hops.at(2).outcome, Hop::Outcome::leaves);
+
+  net[2].admin.views.wraps = [] { return true; };
+  net.host(2).every_phones_flows = {
+      {.exit = hardware_of(0)}, {.exit = hardware_of(9)}, {.exit = hardware_of(9)}};
+  EXPECT_EQ(trace_from(net, 5, admin::Leg::out).hops.at(7).outcome, Hop::Outcome::leaves);
+  EXPECT_EQ(trace_from(net, 5, admin::Leg::back).hops.at(7).outcome, Hop::Outcome::delivers);
+  net.kill(9);
+  net.run(3s);
+  EXPECT_EQ(trace_from(net, 5, admin::Leg::out).hops.at(0).outcome, Hop::Outcome::no_route);
+  EXPECT_THAT(trace_from(net, 5).hops.at(3).exits,
+              testing::ElementsAre(testing::FieldsAre(hardware_of(9), 2, false, true),
+                                   testing::FieldsAre(hardware_of(0), 1, true, false)));
+}
+
 TEST(Trace, IsWholeOverALongPathWhoseLinksDoNotRetry) {
   AdminNet net = town(50, 1);
   for (size_t i = 0; i < net.size(); ++i) {
     net[i].phone_at = net.context(49).id;
     if (i > 0) net.link(i - 1, i, {.loss = 0.04, .retries = 0});
   }
-  const admin::Trace trace = trace_from(net, 0);
+  const admin::Path trace = trace_from(net, 0);
   EXPECT_EQ(trace.hops.size(), 50);
 }
 

@@ -1,0 +1,45 @@
+"""The operator's tools say which border a phone leaves by, and what each border carries.
+
+    server - west - r0 - r1 - r2 - r3 - east - (server again)
+"""
+
+from rig import BUILD, Link, Network, Node, Phone, Router, wait_for
+from rig.border import SERVER, add_border, add_internet
+from test_health import assert_alerts, scrape
+
+
+def street(net: Network) -> tuple[Node, list[Router], Phone]:
+    server = add_internet(net)
+    lamps = net.line(4)
+    west = add_border(net, server, "west", 1, map_listen="127.0.0.1:9642")
+    east = add_border(net, server, "east", 3)
+    net.link(west, lamps[0])
+    net.link(east, lamps[-1])
+    net.set_rate(2000)
+    routers = [west, *lamps, east]
+    net.start(*routers)
+    wait_for("both borders", lambda: all(router.number("working_borders") == 2 for router in routers))
+    phone = net.phone("phone", lamps[0])
+    phone.lease(renew=True)
+    return server, routers, phone
+
+
+def way_out(desk: Router, phone: Phone) -> list[str]:
+    last = desk.ctl("trace", phone.address)[-1]
+    assert [last["way_out"][-1]["outcome"], last["way_back"][-1]["outcome"]] == ["leaves", "delivers"]
+    return [hop["name"] for hop in last["way_out"]]
+
+
+def test_each_router_names_its_nearest_working_border_and_an_alert_rings_for_the_last(net: Network) -> None:
+    server, routers, phone = street(net)
+    west, desk = routers[0], routers[2]
+    phone.wait_to_ping(SERVER)
+    assert {row["name"]: row["exit_name"] for row in desk.ctl("routers")} == {
+        "west": "west", "r0": "west", "r1": "west", "r2": "east", "r3": "east", "east": "east"}
+    assert way_out(desk, phone) == ["r0", "west"]
+    assert "lets it out to the internet" in desk.run(BUILD / "tidemeshctl", "trace", phone.address)
+    before = scrape(*routers)
+    Link(west, "wan0", server, "west").cut()
+    wait_for("the other border", lambda: str(desk.ctl("status")["exit_ipv4"]["name"]) == "east")
+    assert "east: 0 connections, and new ones" in desk.run(BUILD / "tidemeshctl", "find", phone.mac)
+    assert_alerts(net.folder, before, scrape(*routers), {"UplinkFailed", "LastBorder"})
