@@ -38,8 +38,8 @@ def test_each_router_names_its_nearest_working_border_and_an_alert_rings_for_the
         "west": "west", "r0": "west", "r1": "west", "r2": "east", "r3": "east", "east": "east"}
     assert way_out(desk, phone) == ["r0", "west"]
     assert "lets it out to the internet" in desk.run(BUILD / "tidemeshctl", "trace", phone.address)
-    before = scrape(*routers)
+    before = scrape(west, routers[-1])
     Link(west, "wan0", server, "west").cut()
     wait_for("the other border", lambda: str(desk.ctl("status")["exit_ipv4"]["name"]) == "east")
     assert "east: 0 connections, and new ones" in desk.run(BUILD / "tidemeshctl", "find", phone.mac)
-    assert_alerts(net.folder, before, scrape(*routers), {"UplinkFailed", "LastBorder"})
+    assert_alerts(net.folder, before, scrape(west, routers[-1]), {"UplinkFailed", "LastBorder"})
