@@ -17,13 +17,16 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 # Assertions guard our own invariants, so they stay on in releases.
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+set(CMAKE_CXX_FLAGS_MINSIZEREL -Os)
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
-add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers $<$<BOOL:${TIDEMESH_WERROR}>:-Werror>)
+# clang 19 takes for shadowing the only way in which clang 14 can capture a structured binding.
+add_compile_options(-Wall -Wextra $<$<CXX_COMPILER_ID:GNU>:-Wshadow> -Wno-missing-field-initializers
+  $<$<BOOL:${TIDEMESH_WERROR}>:-Werror>)
 # A fused multiply-add rounds differently, and a seed must repeat on every processor.
 add_compile_options(-ffp-contract=off)
 if(TIDEMESH_FUZZ)

@@ -17,6 +17,10 @@ if(TIDEMESH_LAB)
   install(FILES man/tidemesh-lab.1 man/tidemesh-demo.1 DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 endif()
 
+if(CMAKE_CROSSCOMPILING)
+  add_subdirectory(openwrt EXCLUDE_FROM_ALL)
+endif()
+
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The tidemesh project <tidemesh@example.org>")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "mesh router that lets phones keep their address while they roam")

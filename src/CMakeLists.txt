@@ -1,6 +1,6 @@
 find_package(Threads REQUIRED)
 pkg_check_modules(KERNEL REQUIRED libbpf libmnl)
-# These three are only headers, and OpenWrt has no CMake package for them.
+# These three are only headers.
 find_path(JSON_INCLUDE nlohmann/json.hpp REQUIRED)
 find_path(CLI11_INCLUDE CLI/CLI.hpp REQUIRED)
 find_path(TOML_INCLUDE toml++/toml.h REQUIRED)
@@ -20,6 +20,9 @@ add_custom_command(OUTPUT ${bpf_object} DEPENDS ${bpf_source} DEPFILE ${bpf_obje
   COMMAND ${BPF_COMPILER} -target ${bpf_target} -std=c++20 -O2 -g -fno-exceptions -Wall -Wextra
           -Wno-missing-field-initializers -I${CMAKE_CURRENT_SOURCE_DIR} -idirafter ${KERNEL_INCLUDE}
           -fdebug-prefix-map=${PROJECT_SOURCE_DIR}=. -MD -MF ${bpf_object}.d -c ${bpf_source} -o ${bpf_object})
+if(CMAKE_CROSSCOMPILING)
+  add_custom_command(OUTPUT ${bpf_object} APPEND COMMAND llvm-strip-19 --strip-debug ${bpf_object})  # BTF stays
+endif()
 set_source_files_properties(linux/kernel/programs.cpp PROPERTIES
   OBJECT_DEPENDS ${bpf_object} COMPILE_DEFINITIONS TIDEMESH_BPF_OBJECT="${bpf_object}")
 
@@ -42,7 +45,11 @@ target_include_directories(tidemesh_shell SYSTEM PUBLIC ${JSON_INCLUDE} PRIVATE 
 target_include_directories(tidemesh_shell SYSTEM PUBLIC ${KERNEL_INCLUDE_DIRS})
 # Or on a 32-bit router, stat and readdir fail on a file system with 64-bit numbers.
 target_compile_definitions(tidemesh_shell PUBLIC _FILE_OFFSET_BITS=64)
-target_compile_definitions(tidemesh_shell PRIVATE TOML_ENABLE_FORMATTERS=0 TOML_FLOAT_CHARCONV=1)
+target_compile_definitions(tidemesh_shell PRIVATE TOML_ENABLE_FORMATTERS=0)
+if(NOT CMAKE_CROSSCOMPILING)
+  # LLVM's C++ library has no from_chars for fractions.
+  target_compile_definitions(tidemesh_shell PRIVATE TOML_FLOAT_CHARCONV=1)
+endif()
 target_link_libraries(tidemesh_shell PUBLIC tidemesh_core ${KERNEL_LDFLAGS} Threads::Threads)
 # JSON and TOML are large and seldom run.
 set_source_files_properties(daemon/config.cpp daemon/config_file.cpp daemon/control.cpp daemon/metrics.cpp

@@ -40,9 +40,7 @@ GIST_LINES, GIST_WIDTH = 6, 160  # of each failure, in the summary
 TELLING = re.compile(r"^(?:E  .*|\S+\.py:\d+: .*|VOID: .*|tidemesh-lab: .*| *t=[\d.]+ .*|seed \d+.*"
                      r"|.*: Failure\n.*\n.*\n.*|SUMMARY: .*|.*error: .*)", re.MULTILINE)
 SUDO = ["sudo", "--"] if os.geteuid() != 0 else []
-TRIPLES = {"arm64": "aarch64-linux-gnu", "mips": "mips-linux-gnu"}
-SYSROOT_PACKAGES = ("googletest libb2-dev libbpf-dev libelf-dev libfmt-dev libmnl-dev librapidcheck-dev "
-                    "nettle-dev zlib1g-dev")
+PROCESSORS = ["mips", "mipsel", "aarch64"]
 
 Argument = str | int | Path
 
@@ -180,24 +178,22 @@ def fuzz(stage: Stage) -> None:
     stage.ctest(BUILD / "fuzz", "--label-regex", "fuzz")
 
 
-def cross_build(stage: Stage, name: str, target: str = "all") -> Path:
-    folder, triple = BUILD / "cross" / name, TRIPLES[name]
-    root = stage.cached("packaging/cross/sysroot", triple, inputs=f"""
-        cat packaging/cross/toolchain.cmake; {triple}-g++ --version
-        apt-cache show --no-all-versions {SYSROOT_PACKAGES} | grep ^Version""")
-    stage.build(folder, "--toolchain", SOURCE / "packaging/cross/toolchain.cmake",
-                f"-DCROSS_TRIPLE={triple}", f"-DCROSS_ROOT={root}", "-DTIDEMESH_LAB=OFF", target=target)
-    return folder
-
-
-def arm64(stage: Stage) -> None:
-    """the daemon built for arm64, and the core's tests under qemu-user"""
-    stage.ctest(cross_build(stage, "arm64"))
+def cross_test(stage: Stage, processor: str) -> None:
+    folder = BUILD / "cross" / processor
+    stage.step(*AFTER_TESTS, "packaging/cross/configure", processor, *["-DTIDEMESH_WERROR=ON"] * stage.werror)
+    with BUILDS:
+        stage.step(*AFTER_TESTS, "cmake", "--build", folder, "--target", "all", "openwrt", "--", "--quiet")
+    stage.ctest(folder)
 
 
 def mips(stage: Stage) -> None:
-    """the same for 32-bit big-endian MIPS"""
-    stage.ctest(cross_build(stage, "mips"))
+    """OpenWrt's package for 32-bit big-endian MIPS is built, and the unit tests run under qemu-user"""
+    cross_test(stage, "mips")
+
+
+def arm64(stage: Stage) -> None:
+    """only if named: the same for arm64"""
+    cross_test(stage, "aarch64")
 
 
 def tools(stage: Stage) -> None:
@@ -216,7 +212,7 @@ def radio(stage: Stage) -> None:
 
 def system(stage: Stage) -> None:
     """tidemeshd in network namespaces, with real kernels, DHCP clients, babeld, BIRD and hostapd"""
-    stage.pytest(max(CORES, 2), "tests/system", "-m", "not lab and not boot and not radio", root=True)
+    stage.pytest(max(CORES, 2), "tests/system", "-m", "not (lab or boot or openwrt or radio)", root=True)
 
 
 def procs(stage: Stage) -> None:
@@ -239,12 +235,21 @@ def timing(stage: Stage) -> None:
 
 
 def boot(stage: Stage) -> None:
-    """only if named: the cross-built daemons, and the package under systemd, in machines that qemu emulates"""
+    """only if named: the Debian package under systemd, in a machine that qemu emulates"""
     stage.step("scripts/install-packages", "boot")
-    for name, triple in TRIPLES.items():
-        stage.step("tests/boot/kernel", triple, cross_build(stage, name, "tidemeshd"))
     stage.step(*SUDO, "tests/boot/debian", BUILD / "debian")
     stage.pytest(min(CORES // 3, 5), "tests/system", "-m", "boot", root=True)
+
+
+def openwrt(stage: Stage) -> None:
+    """only if named: OpenWrt's packages, each in a machine that qemu emulates"""
+    stage.step("scripts/install-packages", "boot")
+    stage.step("packaging/openwrt/make-packages")
+    for processor in PROCESSORS:
+        for script, inputs in [("kernel", "tests/boot/kernel.config"), ("userland", "packaging/cross/sysroot")]:
+            shutil.copytree(stage.cached(f"tests/boot/{script}", processor, inputs=f"cat {inputs}"),
+                            BUILD / "cross" / processor / "boot", dirs_exist_ok=True)
+    stage.pytest(CORES // 2, "tests/system", "-m", "openwrt", root=True)
 
 
 def lint(stage: Stage) -> None:
@@ -270,9 +275,9 @@ OWN_BUILD: list[Work] = [sanitized, mips, arm64, fuzz]
 # These can tell when they lack a core, so on a large machine they run beside the busy stages. They cannot tell
 # when `system` holds up a router's start for seconds, by making and removing namespaces, so that comes after.
 LABS: list[Work] = [procs, audit]
-ALONE: list[Work] = [timing, boot]
+ALONE: list[Work] = [timing, boot, openwrt]
 STAGES: list[Work] = [*BUSY, *LABS, system, *ALONE, lint]
-ONLY_IF_NAMED: list[Work] = [quick, *ALONE, lint]
+ONLY_IF_NAMED: list[Work] = [quick, arm64, *ALONE, lint]
 
 
 def run(work: Work, werror: bool, jobs: int) -> Stage:

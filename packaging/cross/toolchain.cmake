@@ -1,19 +1,21 @@
-# Cross-builds with Debian's compilers against libraries made by ./sysroot. Pass -DCROSS_TRIPLE and -DCROSS_ROOT.
+# Cross-builds with the compilers and libraries that ./sysroot made. Pass -DCROSS_PROCESSOR and -DCROSS_ROOT.
 # Programs are static, so that they run on a router with any C library, and under qemu-user as they are.
-list(APPEND CMAKE_TRY_COMPILE_PLATFORM_VARIABLES CROSS_TRIPLE CROSS_ROOT)
-string(REGEX REPLACE "-.*" "" CMAKE_SYSTEM_PROCESSOR ${CROSS_TRIPLE})
+list(APPEND CMAKE_TRY_COMPILE_PLATFORM_VARIABLES CROSS_PROCESSOR CROSS_ROOT)
 set(CMAKE_SYSTEM_NAME Linux)
-set(CMAKE_C_COMPILER ${CROSS_TRIPLE}-gcc)
-set(CMAKE_CXX_COMPILER ${CROSS_TRIPLE}-g++)
-set(CMAKE_CROSSCOMPILING_EMULATOR qemu-${CMAKE_SYSTEM_PROCESSOR})
+set(CMAKE_SYSTEM_PROCESSOR ${CROSS_PROCESSOR})
+set(CMAKE_C_COMPILER ${CROSS_ROOT}/bin/clang)
+set(CMAKE_CXX_COMPILER ${CROSS_ROOT}/bin/clang++)
+find_program(CMAKE_AR llvm-ar-19 REQUIRED)
+find_program(CMAKE_RANLIB llvm-ranlib-19 REQUIRED)
+set(CMAKE_CROSSCOMPILING_EMULATOR qemu-${CROSS_PROCESSOR})
 
-set(CMAKE_PREFIX_PATH ${CROSS_ROOT} /usr/${CROSS_TRIPLE})
 set(CMAKE_FIND_ROOT_PATH ${CROSS_ROOT})
-set(CMAKE_FIND_ROOT_PATH_MODE_LIBRARY ONLY)
-set(ENV{PKG_CONFIG_LIBDIR} ${CROSS_ROOT}/lib/pkgconfig:/usr/share/pkgconfig)
+set(CMAKE_FIND_ROOT_PATH_MODE_PROGRAM NEVER)
+foreach(kind INCLUDE LIBRARY PACKAGE)
+  set(CMAKE_FIND_ROOT_PATH_MODE_${kind} ONLY)
+endforeach()
+set(ENV{PKG_CONFIG_LIBDIR} ${CROSS_ROOT}/lib/pkgconfig)
 set(PKG_CONFIG_ARGN --static)
 
-# Header-only libraries come from /usr/include, which these compilers search last.
-set(CMAKE_CXX_FLAGS_INIT "-isystem ${CROSS_ROOT}/include -Wno-psabi")
-set(CMAKE_EXE_LINKER_FLAGS_INIT "-static -L${CROSS_ROOT}/lib")
-set(CMAKE_CXX_STANDARD_LIBRARIES -latomic)
+# musl would give each thread 128 kB of stack. This is what glibc gives, and only the pages used are paid for.
+set(CMAKE_EXE_LINKER_FLAGS_INIT -Wl,-z,stack-size=0x800000)

@@ -39,6 +39,8 @@ struct Batch {
   }
 };
 
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Wsign-compare"  // in musl's CMSG_NXTHDR
 template <typename T>
 T ancillary(msghdr& header, int level, int type) {
   T value{};
@@ -48,6 +50,7 @@ T ancillary(msghdr& header, int level, int type) {
   }
   return value;
 }
+#pragma GCC diagnostic pop
 
 template <typename From, typename To>
 bool send_with(const Fd& socket, int level, int type, const From& from, To to, Bytes bytes) {
