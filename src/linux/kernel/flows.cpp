@@ -4,6 +4,8 @@
 
 #include "admin/management.hpp"
 
+#include "linux/kernel/put_entry.hpp"
+
 namespace tidemesh::os {
 
 KernelFlows::KernelFlows(Programs& programs, const std::optional<Preserved>& last) : programs_(programs) {
@@ -64,7 +66,7 @@ bpf::FlowSet KernelFlows::read_set(FlowSide side, Ipv4 address) {
 
 // If the map is full, the phone's flows are not recorded, as when the programs find it so.
 void KernelFlows::write_set(FlowSide side, Ipv4 address, const bpf::FlowSet& set) {
-  bpf_map_update_elem(programs_.flows(side).get(), &address, &set, BPF_ANY);
+  put_entry(programs_.flows(side), &address, &set);
 }
 
 // The programs' own. By a finer one, a flow could be dated ahead of theirs, and seem hours old to them.

@@ -11,6 +11,7 @@
 
 #include "admin/management.hpp"
 #include "linux/io/text.hpp"
+#include "linux/kernel/put_entry.hpp"
 
 // On MIPS, the compiler's reference to an external name is wrong if the assembler finds the name local.
 asm(".pushsection .rodata\n"
@@ -56,7 +57,7 @@ bpf::PrefixKey key_of(const Prefix& prefix) {
 template <typename Value>
 void set_entry(const Fd& map, const void* key, std::optional<Value> value, const char* failure) {
   if (value) {
-    check(bpf_map_update_elem(map.get(), key, &*value, BPF_ANY), failure);
+    check(put_entry(map, key, &*value), failure);
   } else {
     bpf_map_delete_elem(map.get(), key);
   }
