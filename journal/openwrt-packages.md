@@ -17,7 +17,7 @@ most ways. arm64 moved to the run before a release, which saves CI about 40 core
 
 ## Size
 
-The aim was 1.5 MB. For MIPS, compressed by gzip:
+The aim was 1.5 MB, and was narrowly missed: 1.51 MB for arm64 and 1.58 MB for MIPS. For MIPS, compressed by gzip:
 
 | Change | Gain alone |
 |---|---|
@@ -30,6 +30,10 @@ Both programs are one file from the start, so that gain was not measured. Nor we
 
 ## What the port found
 
+- **A daemon on MIPS could not restart**: "Out of memory", on a board of 128 MB that ran nothing else. Since 6.1, Linux takes a BPF hash map's new entries from a stock that starts at four (one, if they are large), and
+  refills it by `irq_work`. x86 and arm64 run that at once; MIPS waits for the clock's next tick. A restart adds all the router's own addresses within one tick, and bans, routers and flows come in bursts too.
+  `put_entry` now waits for the tick, which brings 48 more small entries. Preallocating would cost over 1.5 MB for routers and bans alone, by arithmetic.
+  A BPF program cannot wait, so on MIPS its own insertion may fail until the next tick, as if the map were full.
 - **The wrong hour.** `history` takes a time with no offset as local. OpenWrt keeps its zone in `/etc/TZ`, which only its own patched musl reads. So noon in Hamburg was
   looked up as noon UTC, and could name another phone. The package's `main` now reads that file.
 - OpenWrt's usual package scripts stop and start a service at every upgrade, even one that is held for a switch. Ours do as Debian's do.

@@ -85,7 +85,7 @@ if(TIDEMESH_DAEMON)
   if(CMAKE_CROSSCOMPILING)
     # Once it has accepted the file, it reads the routing rules, and qemu-user cannot pass that request on.
     set_tests_properties(example_configuration PROPERTIES
-      PASS_REGULAR_EXPRESSION "^tidemeshd: cannot ask the kernel: Operation not supported")
+      PASS_REGULAR_EXPRESSION "^tidemeshd: cannot ask the kernel: Not supported")
   endif()
 endif()
 

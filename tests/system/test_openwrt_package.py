@@ -85,6 +85,8 @@ def test_the_package_reloads_upgrades_switches_and_leaves(net: Network, processo
     board.run(f"echo {KEY[::-1]} >>/etc/tidemesh/key && {SERVICE} reload")
     wait_for("the second key", lambda: any(len(row["keys"] or []) == 2 for row in board.ctl("routers")))
     phone.leave()
+    for number in range(10):  # each start puts these into the kernel at once, which has room ready for four
+        board.ctl("ban", f"02:00:00:00:ba:0{number}")
     restarts_with_the_lease("kill -KILL $(pidof tidemeshd)")
     restarts_with_the_lease(f"{SERVICE} stop && rm -r /var/lib /var/run/* && {SERVICE} start")  # as a boot
     restarts_with_the_lease("opkg install /tidemesh.ipk")

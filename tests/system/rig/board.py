@@ -86,4 +86,4 @@ class Board:
 
     def wait_ready(self) -> None:
         wait_for("the board to be ready",
-                 lambda: '"ready":true' in self.run("sleep 1; tidemeshctl --json status || cat /tmp/log"), 120)
+                 lambda: '"ready":true' in self.run("sleep 1; tidemeshctl --json status || cat /tmp/log"), 60)
