@@ -47,6 +47,9 @@ The first four were [mended later](#mended-later), the flush by [a copy of the t
 
 - **Errors in the provider's subnet, and `onlink`,** had one cause. A border's hub held the gateway's address only so that errors would come from it. While it did, the kernel refused an `onlink` route by a provider with
   that address, and while it did not, errors left by the uplink. Now the firewall sets their source, and the hub never has it. `access` must still hold it, or no resolver could bind to it, so there `onlink` is refused at the start.
+- **`gretap`.** The last wrong guess below had the answer: a packet that comes out of the hub keeps its route. So on a router with such a tunnel, long IPv4 packets go to the hub by `bpf_redirect_neigh`, and on from there.
+  The cost of that second trip was not measured. Naming the neighbour in the helper would be cheaper, but by the kernel's source it then attaches no route.
+- **A mesh bridge's fragments** go past it by a program on its ports. A refusal would have stopped every border that has such a bridge and Docker.
 - **A guard that root removes while no daemon runs** is now a stated limit. A `tcx` attachment would outlast `tc qdisc delete`, but not an interface that is made anew, nor the time from a boot to the daemon's start. It also has
   [the costs found before](forwarding-in-bpf.md#what-was-given-up).
 

@@ -19,6 +19,22 @@ The ordinary table still covers the time when no daemon runs, so it is still put
 
 Only the last was built.
 
+## What it costs
+
+**A border's packet now meets every rule twice, and costs 5 to 15% more.** That misses the aim of costing no more than 0.4.0. A lamppost pays nothing. These are nanoseconds by `bench/packet_cost.py`:
+the median and range of four runs of each in turns, at two sizes, under a load of about 20, before any packet was wrapped.
+
+| Path | 0.4.0 | With no copy | With it |
+|---|---|---|---|
+| Inward, IPv4 | 4,436 (4,277–5,153) | 4,523 (4,370–4,621) | 4,755 (4,596–5,644) |
+| Inward, IPv6 | 4,209 (4,143–4,310) | 4,336 (4,211–4,864) | 4,660 (4,509–4,756) |
+| Outward, IPv4 | 4,018 (3,689–4,670) | 4,310 (3,828–4,631) | 4,579 (4,432–6,708) |
+| Outward, IPv6 | 4,300 (4,223–4,402) | 4,257 (4,036–6,014) | 4,883 (4,794–7,279) |
+| To 4,096 hosts, IPv4 | 4,518 (4,288–5,015) | 4,885 (4,518–5,808) | 5,373 (5,181–6,476) |
+| To 4,096 hosts, IPv6 | 4,647 (4,582–5,764) | 5,173 (4,762–5,821) | 5,874 (5,676–8,693) |
+
+Once Linux 6.9 may be required, one table with `flags owner, persist` takes that cost away, and the watch for notices with it.
+
 ## What stood in the way
 
 - **A saved ruleset.** `nft list ruleset > /etc/nftables.conf` lists the owned table too. Loading that failed with "Operation not permitted", so `systemctl restart nftables` would have left the operator with no firewall.

@@ -11,7 +11,7 @@ from rig import GATEWAY_MAC, Capture, Network, Node, Phone, Router, Transfer, wa
 from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet, wait_for_state
 from rig.packets import IPV4, udp_packet
 from rig.waiting import repeating
-from test_beside_other_settings import ip, known_issue
+from test_beside_other_settings import ip
 from test_border import PUBLIC
 from test_border_firewall import online_phone, source_seen
 from test_forwarding import tunnel
@@ -85,7 +85,6 @@ def test_a_phones_fragments_cross_a_bridge_whose_firewall_would_join_them(net: N
         assert [size for size in [1400, 3000] if not datagram_arrives(phone, server, address, size)] == []
 
 
-@known_issue("the bridge joins them, and only the access side has a program on its ports")
 def test_ipv6_fragments_cross_a_mesh_bridge_whose_firewall_would_join_them(net: Network) -> None:
     server, border, lamp = district(net)
     border.add_bridge("br-mesh")
@@ -93,6 +92,8 @@ def test_ipv6_fragments_cross_a_mesh_bridge_whose_firewall_would_join_them(net: 
     border.mesh[:] = ["br-mesh"]
     border.sysctl("net.bridge.bridge-nf-call-ip6tables", 1)
     assert datagram_arrives(online_phone(net, border, lamp), server, SERVER6, 3000)
+    ip(border, "link set to-lamp nomaster")
+    wait_for("the port to be let go", lambda: not border.run("tc filter show dev to-lamp ingress"))
 
 
 def test_a_flow_that_begins_during_a_firewalls_reload_gets_its_nat(net: Network) -> None:
@@ -166,18 +167,13 @@ def test_a_phone_that_draws_many_errors_does_not_keep_another_from_learning_the_
             assert "mtu = 1400" in phone.attempt(f"ping -n -c1 -W2 -M do -s 1420 {far.address}").stdout
 
 
-# Inside the emulated machine it has to fail, for the test outside to fail too.
-AS_ETHERNET = pytest.mark.xfail("TIDEMESH_EMULATED" not in os.environ, strict=True,
-                                reason="the kernel sends no error about an IPv4 packet that has no route")
-
-
 @pytest.mark.radio
-@pytest.mark.parametrize("kind", ["gre", "sit", "ip6gre", pytest.param("gretap", marks=AS_ETHERNET)])
+@pytest.mark.parametrize("kind", ["gre", "sit", "ip6gre", "gretap", "ip6gretap"])
 def test_a_tunnel_over_a_narrower_path_tells_both_ends_its_size(net: Network, kind: str) -> None:
     server = add_internet(net)
     border, lamp = add_border(net, server, ipv6=POOL6), net.router("lamp", ipv6=POOL6)
     net.wire(border, "eth0", lamp, "eth0")
-    subnet, length = ("fd00:20::", 64) if kind == "ip6gre" else ("172.20.0.", 24)
+    subnet, length = ("fd00:20::", 64) if kind.startswith("ip6") else ("172.20.0.", 24)
     mode = "mode any" if kind == "sit" else ""
     for router, own, far in [(border, f"{subnet}1", f"{subnet}2"), (lamp, f"{subnet}2", f"{subnet}1")]:
         ip(router, f"address add {own}/{length} dev eth0",

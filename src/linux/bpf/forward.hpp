@@ -26,9 +26,14 @@ INLINE bool is_in_tunnel(const Hop& hop) {
 
 // A tunnel such as GRE may know that its path is narrower than its MTU. It tells an IPv4 packet's sender only
 // if the packet has a route. This attaches one, by that interface whatever the kernel's rules say.
-INLINE int send_with_route(__sk_buff* frame, const Hop& hop) {
+INLINE int send_with_route(__sk_buff* frame, __u32 interface) {
   helper<BPF_FUNC_skb_change_type>(frame, PACKET_HOST);
-  return helper<BPF_FUNC_redirect_neigh>(hop.interface, __u64{0}, __u64{0}, __u64{0});
+  return helper<BPF_FUNC_redirect_neigh>(interface, __u64{0}, __u64{0}, __u64{0});
+}
+
+// A tunnel that carries Ethernet needs the hop's MAC address too, so the packet gets its route at the hub.
+INLINE bool needs_hubs_route(__sk_buff* frame, const Packet& packet) {
+  return tables.has_gretap != 0 && !packet.v6 && frame->len > IPV6_MIN_MTU;
 }
 
 struct Outcome {
@@ -74,6 +79,7 @@ INLINE Outcome forward(__sk_buff* frame, Packet& packet, __u8 ttl) {
   if (wraps ? leaves_here(packet) : match == Match::none) return leave_here(frame, packet);
   if (packet.wrapping.has(kExit)) hop = hop_to_router(packet.wrapping.router());
   if (hop.interface == 0) return {drop(no_route)};
+  if (kEntrance != Entrance::hub && needs_hubs_route(frame, packet)) return {.snag = Snag::needs_hub};
   const __u32 added = wraps ? kWrappingBytes : 0;
   const __u32 length = bare_length(frame, packet) + added;
   if (length > IPV6_MIN_MTU) {
@@ -84,7 +90,8 @@ INLINE Outcome forward(__sk_buff* frame, Packet& packet, __u8 ttl) {
   if (!store(frame, 0, hop.macs)) return {drop(not_routable)};
   if (ttl != packet.ttl) packet.set_ttl(frame, ETH_HLEN, ttl);
   if (hop.interface == tables.access) limit_to_best_effort(frame, packet, ETH_HLEN);
-  if (length > IPV6_MIN_MTU && !packet.v6 && is_in_tunnel(hop)) return {send_with_route(frame, hop)};
+  if (length > IPV6_MIN_MTU && !packet.v6 && is_in_tunnel(hop))
+    return {send_with_route(frame, hop.interface)};
   return {helper<BPF_FUNC_redirect, int>(hop.interface, __u64{0})};
 }
 
@@ -105,7 +112,7 @@ INLINE int relay(__sk_buff* frame, Packet& packet) {
     if (outcome.snag == Snag::none) return outcome.verdict;
   }
   packet.set_ttl(frame, ETH_HLEN, ttl);
-  return go_out_by_hub();
+  return needs_hubs_route(frame, packet) ? send_with_route(frame, tables.hub) : go_out_by_hub();
 }
 
 }  // namespace tidemesh::bpf

@@ -17,6 +17,14 @@ extern "C" __attribute__((noinline)) int medium_of(__u32 index) {
   return not_mesh;
 }
 
+// The same goes for this one, which gives 0 if there is none.
+extern "C" __attribute__((noinline)) int mesh_bridge_with(__u64 mac) {
+  for (__u32 i = 0; i < kMeshInterfaces && i < tables.mesh_count && mac != 0; ++i) {
+    if (tables.mesh[i].bridge_mac == mac) return tables.mesh[i].index;
+  }
+  return 0;
+}
+
 // From a phone, a neighbour or this router itself, and not by way of a border's kernel.
 INLINE bool came_from_district(__sk_buff* frame) {
   const __u32 from = frame->ingress_ifindex;

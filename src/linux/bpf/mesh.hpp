@@ -57,6 +57,18 @@ extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
   return relay<Entrance::mesh>(frame, packet);
 }
 
+// For the ports of a mesh interface that is a bridge. Phones' IPv6 fragments go past it, as in port_in.
+extern "C" SECTION("tc") int mesh_port_in(__sk_buff* frame) {
+  Packet packet;
+  if (frame->protocol != swapped<__u16>(ETH_P_IPV6) || is_of_a_vlan(frame) || !packet.read(frame, ETH_HLEN) ||
+      packet.first_header != IPPROTO_FRAGMENT)
+    return kPass;
+  if (index_of(packet, packet.source) == kOutside && index_of(packet, packet.destination) == kOutside)
+    return kPass;
+  const __u32 bridge = mesh_bridge_with(mac_at(frame, 0));
+  return bridge != 0 ? helper<BPF_FUNC_redirect>(bridge, __u64{BPF_F_INGRESS}) : kPass;
+}
+
 // Names the shaper's class for the packet. False if the packet is to be dropped.
 INLINE bool classify(__sk_buff* frame, const Packet& packet, bool ethernet) {
   const __u8* place = place_of(frame, ethernet, 0);

@@ -77,7 +77,8 @@ struct FirstFragment {
 
 struct MeshInterface {
   __u32 index;
-  __u32 ethernet;  // 0 on a tunnel that carries bare packets
+  __u32 ethernet;    // 0 on a tunnel that carries bare packets
+  __u64 bridge_mac;  // 0 unless it is a bridge
 };
 
 struct Hop {
@@ -174,6 +175,7 @@ struct Tables {
   __u8 hub_mac[6];
   __u16 in_charge;  // so that the routes here are the ones to follow
   __u16 open_ports[kOpenPorts];
+  __u32 has_gretap;
   __u32 mesh_count;
   MeshInterface mesh[kMeshInterfaces];
   __u64 drops[drop_kinds];

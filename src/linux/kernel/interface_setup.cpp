@@ -90,9 +90,14 @@ InterfaceSetup::Outcome InterfaceSetup::look(const Wishes& wishes) {
     if (const Link* link = find(roles_.mesh[id]))
       attempt(link->name, [&] { outcome_.state.mesh[id] = set_up_mesh(*link, before[id]); });
   }
+  std::set<int> mesh_indices;
+  for (const std::optional<MeshLink>& link : state().mesh) {
+    if (link) mesh_indices.insert(link->index);
+  }
   const std::set<int> lans = links_to(wishes.networks);
   for (const Link& link : state().links) {
     if (link.enabled) attempt(link.name, [&] { undo_.turn_off(link, kHarmfulFeatures); });
+    if (mesh_indices.contains(link.bridge)) attempt(link.name, [&] { let_fragments_in(link); });
     if (lans.contains(link.index)) attempt(link.name, [&] { let_answers_in(link); });
   }
   // After an error, something that is wanted of that interface may not have been asked for.
@@ -211,8 +216,14 @@ void InterfaceSetup::list_mesh_links() {
     const Link* link = find(roles_.mesh[id]);
     bpf::MeshInterface& listed = kernel_.programs.tables().mesh[id];
     if (link != nullptr) publish(listed.ethernet, link->mac ? 1 : 0);
+    uint64_t bridge_mac = 0;
+    if (link != nullptr && link->is_bridge && link->mac)
+      std::memcpy(&bridge_mac, link->mac->bytes.data(), ETH_ALEN);
+    listed.bridge_mac = bridge_mac;
     publish(listed.index, link != nullptr ? link->index : 0);
   }
+  const auto is_gretap = [](const Link& link) { return link.is_gretap && link.enabled; };
+  publish(kernel_.programs.tables().has_gretap, std::ranges::any_of(state().links, is_gretap) ? 1 : 0);
   publish(kernel_.programs.tables().mesh_count, roles_.mesh.size());
 }
 
@@ -352,6 +363,15 @@ void InterfaceSetup::let_answers_in(const Link& link) {
   if (undo_.sysctls().read("ipv4/conf/" + link.name + "/forwarding") != "0") return;
   undo_.note_programs(link);
   Filters::attach(netlink_, link.index, Side::ingress, kernel_.programs.lan_in);
+}
+
+// A port has room for one of our programs, and a guard comes first.
+void InterfaceSetup::let_fragments_in(const Link& port) {
+  const bool guarded = port.name == roles_.access || std::ranges::count(roles_.mesh, port.name) != 0 ||
+                       find_link(state().beneath_access.ports, port.name) != nullptr;
+  if (guarded || !kernel_.pool.ipv6) return;
+  undo_.note_programs(port);
+  Filters::attach(netlink_, port.index, Side::ingress, kernel_.programs.mesh_port_in);
 }
 
 // For those that the programs hand to the kernel. With link scope, the gateway's address is picked for

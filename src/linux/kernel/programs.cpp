@@ -127,6 +127,7 @@ Programs::Programs(const Pool& pool, bool border) {
   copy_report_ = program("copy_report");
   access_in = program("access_in");
   port_in = program("port_in");
+  mesh_port_in = program("mesh_port_in");
   mesh_in = program("mesh_in");
   mesh_out = program("mesh_out");
   hub_out = program("hub_out");

@@ -58,6 +58,7 @@ class Programs {
   // For Filters.
   Program access_in;
   Program port_in;  // of an access bridge
+  Program mesh_port_in;
   Program mesh_in;
   Program mesh_out;
   Program hub_out;
