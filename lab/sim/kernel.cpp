@@ -5,6 +5,7 @@
 #include <cassert>
 #include <utility>
 
+#include "sim/egress.hpp"
 #include "sim/table_watch.hpp"
 
 namespace tidemesh::lab {
@@ -19,12 +20,14 @@ std::optional<Kernel::Exit> toward(RouterIndex neighbour) {
 
 }  // namespace
 
-Kernel::Kernel(RouterIndex index, const Pool& pool, bool uplink, TableWatch& watch, const Tracer& tracer)
+Kernel::Kernel(RouterIndex index, const Pool& pool, bool uplink, TableWatch& watch, const Tracer& tracer,
+               const Time& now)
     : index_(index),
       pool_(pool),
       uplink_(uplink),
       watch_(watch),
       tracer_(tracer),
+      now_(now),
       hosts_(pool.size(), kUntouched) {}
 
 void Kernel::deliver_host(Ipv4 address, Mac phone) {
@@ -66,6 +69,32 @@ void Kernel::route_anchor(Anchor anchor, const std::optional<NextHop>& via) {
   if (tracer_.wants(index_) || (pool_.leasable(traced) && anchor_of(traced) == anchor)) {
     tracer_.print(index_, fmt::format("route anchor {} {}", anchor, tracer_.via(anchors_[anchor])));
   }
+}
+
+void Kernel::anchor_router(uint32_t hardware, std::optional<Anchor> anchor) {
+  routers_.erase(hardware);
+  if (anchor) routers_[hardware] = *anchor;
+}
+
+std::vector<Ipv4> Kernel::phones_with_flows(FlowSide side) {
+  std::vector<Ipv4> addresses;
+  for (const auto& [address, set] : sets(side)) addresses.push_back(address);
+  return addresses;
+}
+
+bpf::FlowSet Kernel::read_set(FlowSide side, Ipv4 address) {
+  const auto found = sets(side).find(address);
+  return found != sets(side).end() ? found->second : bpf::FlowSet{};
+}
+
+bpf::Course Kernel::steer(Ipv4 address, const Packet& packet) {
+  return sets(FlowSide::hosted)[address].steer(flow_clock(), fingerprint_of(packet), role_of(packet),
+                                               old_ ? old_->steering_ : steering_);
+}
+
+bool Kernel::let_out(Ipv4 address, const Packet& packet) {
+  return sets(FlowSide::let_out)[address].let_out(flow_clock(), fingerprint_of(packet), role_of(packet),
+                                                  course_of(packet).action == bpf::Course::guess);
 }
 
 void Kernel::route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) {
@@ -132,6 +161,12 @@ void Kernel::take_over() {
   if (tracer_.active() && tracer_.wants(index_)) tracer_.print(index_, "the new daemon's routes take effect");
 }
 
+void Kernel::lose_power() {
+  flush();
+  shapers_.clear();
+  sets_ = {};
+}
+
 void Kernel::flush() {
   old_.reset();
   preserved_ = {};
@@ -140,6 +175,8 @@ void Kernel::flush() {
   watched_.clear();
   phones_.clear();
   anchors_.clear();
+  routers_.clear();
+  steering_ = {};
   prefixes_.clear();
 }
 
@@ -164,11 +201,25 @@ bool Kernel::admits(const Packet& packet) const {
 std::optional<Kernel::Exit> Kernel::look_up(const Packet& packet) const {
   if (old_) return old_->look_up(packet);
   const auto address = in_pool(packet.v6, packet.destination, packet.destination6);
-  if (!address) return uplink_ ? Exit{Port::wire, kInternetMac} : look_up_prefix(packet, 0);
+  if (!address) return look_up_outside(packet);
   const uint16_t route = hosts_[pool_.index(*address)];
   if (route == kDelivered) return Exit{Port::access, phones_.at(address->value)};
-  if (route < kMaxAnchors) return toward(route < anchors_.size() ? anchors_[route] : kNone);
+  if (route < kMaxAnchors) return look_up_anchor(route);
   return look_up_prefix(packet, packet.v6 ? 64 : pool_.ipv4.length);
+}
+
+std::optional<Kernel::Exit> Kernel::look_up_outside(const Packet& packet) const {
+  const auto exit = bpf::exit_of(course_of(packet).exit);
+  if (exit && *exit != radio_mac(index_).number() % bpf::kExit) {
+    const auto router = routers_.find(*exit);
+    return router != routers_.end() ? look_up_anchor(router->second) : std::nullopt;
+  }
+  if (uplink_) return Exit{Port::wire, kInternetMac};
+  return exit ? std::nullopt : look_up_prefix(packet, 0);
+}
+
+std::optional<Kernel::Exit> Kernel::look_up_anchor(Anchor anchor) const {
+  return toward(anchor < anchors_.size() ? anchors_[anchor] : kNone);
 }
 
 std::optional<Kernel::Exit> Kernel::look_up_prefix(const Packet& packet, uint8_t shortest) const {

@@ -8,6 +8,7 @@
 
 #include "core/host.hpp"
 #include "core/settings.hpp"
+#include "linux/bpf/flow_store.hpp"
 #include "linux/bpf/watch.hpp"
 #include "sim/shaper.hpp"
 #include "world/engine.hpp"
@@ -19,7 +20,7 @@ namespace tidemesh::lab {
 class TableWatch;
 
 // A model of one router's forwarding tables. They outlive the daemon, but not the power.
-class Kernel : public Forwarding {
+class Kernel : public bpf::FlowStore {
  public:
   // Where a packet goes next.
   struct Exit {
@@ -27,12 +28,17 @@ class Kernel : public Forwarding {
     Mac to;
   };
 
-  Kernel(RouterIndex index, const Pool& pool, bool uplink, TableWatch& watch, const Tracer& tracer);
+  Kernel(RouterIndex index, const Pool& pool, bool uplink, TableWatch& watch, const Tracer& tracer,
+         const Time& now);
 
   void deliver_host(Ipv4 address, Mac phone) override;
   void anchor_host(Ipv4 address, Anchor anchor) override;
   void drop_host(Ipv4 address) override;
   void route_anchor(Anchor anchor, const std::optional<NextHop>& via) override;
+  void anchor_router(uint32_t hardware, std::optional<Anchor> anchor) override;
+  void choose_exits(const ExitChoice& choice) override { steering_ = bpf::steering_of(choice); }
+  std::vector<Ipv4> phones_with_flows(FlowSide side) override;
+  void forget_flows(FlowSide side, Ipv4 address) override { sets(side).erase(address); }
   void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) override;
   void forget_prefix(const Prefix& prefix) override;
   void pace(const NextHop& to, uint32_t ns_per_byte) override;
@@ -54,6 +60,7 @@ class Kernel : public Forwarding {
   }
   void take_over() override;
   void flush();
+  void lose_power();
   // For a new daemon, whose tables are empty. The old ones forward until take_over(), if there are any.
   std::optional<Preserved> restart();
 
@@ -61,6 +68,9 @@ class Kernel : public Forwarding {
   bool uplink() const { return uplink_; }
   std::optional<Ipv4> in_pool(bool v6, Ipv4 address, const Ipv6& address6) const;
   std::optional<Exit> look_up(const Packet& packet) const;
+  // These two are for a packet from the phone at that address to the internet.
+  bpf::Course steer(Ipv4 address, const Packet& packet);
+  bool let_out(Ipv4 address, const Packet& packet);
   // The packet's source address is one that is delivered to its sender.
   bool admits(const Packet& packet) const;
   bpf::Fate classify(Time now, Mac neighbour, const Packet& packet, size_t bytes);
@@ -76,6 +86,15 @@ class Kernel : public Forwarding {
   // What `hosts_` holds besides anchors.
   enum : uint16_t { kUntouched = kMaxAnchors, kDropped, kDelivered };
 
+  using Sets = std::map<Ipv4, bpf::FlowSet>;
+
+  bpf::FlowSet read_set(FlowSide side, Ipv4 address) override;
+  void write_set(Ipv4 address, const bpf::FlowSet& set) override { sets(FlowSide::hosted)[address] = set; }
+  __u64 flow_clock() const override { return now_.time_since_epoch() / 1ns; }
+  Sets& sets(FlowSide side) { return sets_.at(static_cast<size_t>(side)); }
+
+  std::optional<Exit> look_up_outside(const Packet& packet) const;
+  std::optional<Exit> look_up_anchor(Anchor anchor) const;
   void set_host(Ipv4 address, uint16_t route);
   void on_prefix_changed(const Prefix& prefix, std::string_view change);
   std::optional<Exit> look_up_prefix(const Packet& packet, uint8_t shortest) const;
@@ -85,6 +104,10 @@ class Kernel : public Forwarding {
   const bool uplink_;
   TableWatch& watch_;
   const Tracer& tracer_;
+  const Time& now_;
+  std::array<Sets, 2> sets_;  // by FlowSide
+  bpf::Steering steering_{};
+  boost::unordered_flat_map<uint32_t, Anchor> routers_;  // by lasting id
   std::vector<uint16_t> hosts_;
   std::vector<Ipv4> watched_;
   boost::unordered_flat_map<uint32_t, Mac> phones_;

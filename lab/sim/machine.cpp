@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "sim/egress.hpp"
 #include "world/datagram.hpp"
 
 namespace tidemesh::lab {
@@ -38,8 +39,9 @@ Machine::Machine(const Scenario& scenario, const RunOptions& options, World& wor
     : world_(world),
       index_(index),
       settings_(settings_of(scenario, options, index)),
+      nat_(scenario.nat),
       random_(mix(scenario.seed) ^ mix(index)),
-      kernel_(index, settings_.pool, scenario.routers[index].uplink, watch, world.tracer(index)),
+      kernel_(index, settings_.pool, scenario.routers[index].uplink, watch, world.tracer(index), now_),
       disk_(random_.next()) {}
 
 template <class Inputs>
@@ -120,8 +122,8 @@ void Machine::apply(Time now, const Step& step) {
       }
       stop();
       powered_ = !step.power;
-      if (step.power) kernel_.flush();
-      if (step.power) kernel_.shapers().clear();
+      if (step.power) kernel_.lose_power();
+      if (step.power) translated_.clear();
       return;
     case Verb::pause:
       paused_ = true;
@@ -256,10 +258,57 @@ void Machine::receive(Time now, Port port, Bytes frame) {
     if (reports_hole(*packet) &&
         arrivals_.expects_replay(settings_.pool.index(sender), now.time_since_epoch() / 1ns))
       return;
-  } else if (packet->link_scoped()) {
-    return listen(port, frame);
+    return take_from_phone(sender, *packet, frame);
   }
-  forward(port, *packet, frame);
+  packet->link_scoped() ? listen(port, frame) : forward(port, *packet, frame);
+}
+
+void Machine::take_from_phone(Ipv4 sender, const Packet& packet, Bytes frame) {
+  if (kernel_.in_pool(packet.v6, packet.destination, packet.destination6))
+    return forward(Port::access, packet, frame);
+  const bpf::Course course = kernel_.steer(sender, packet);
+  if (course.action == bpf::Course::drop) return;
+  if (course.action == bpf::Course::end) {
+    if (const auto answer = refusal(packet, frame, settings_.pool.gateway()))
+      world_.transmit(now_, index_, Port::access, *answer);
+    return;
+  }
+  if (course.action == bpf::Course::send || course.exit != 0) {
+    const Buffer out = wrapped(frame, course);
+    forward(Port::access, parse_packet(out).value(), out);
+  }
+  if (course.action != bpf::Course::guess || !daemon_ || kernel_.restarting()) return;
+  if (queued_.at(kGuesses)++ >= kSocketQueue) return;
+  // The daemon hears in a turn of its own, since the packet may be one that it is sending again.
+  backlog_.emplace_back(
+      [=, this, fingerprint = fingerprint_of(packet), copy = Buffer(frame.begin(), frame.end())] {
+        processor_.spend(now_, cost::kInput);
+        daemon_->on_unsure_packet(daemon_clock(), {sender, fingerprint, bpf::exit_of(course.exit), copy});
+      });
+  arm();
+}
+
+void Machine::send_again(Bytes packet) {
+  processor_.spend(now_, cost::kFrameSent);
+  const Packet parsed = parse_packet(packet).value();
+  take_from_phone(kernel_.in_pool(parsed.v6, parsed.source, parsed.source6).value(), parsed, packet);
+}
+
+void Machine::leave_district(const Packet& packet, Bytes frame) {
+  const auto sender = kernel_.in_pool(packet.v6, packet.source, packet.source6);
+  if (sender && !kernel_.let_out(*sender, packet)) return;
+  const Buffer bare = with_wrapping(frame, {});
+  // The firewall resets a connection whose beginning the NAT has not seen.
+  if (nat_ && !packet.v6 && packet.protocol == Protocol::tcp) {
+    const std::pair connection(packet.source, Reader(packet.payload).u32());
+    if (role_of(packet) == bpf::Role::opening) translated_.insert(connection);
+    if (!translated_.contains(connection)) {
+      if (const auto reset = refusal(packet, bare, {}))
+        forward(Port::wire, parse_packet(*reset).value(), *reset);
+      return;
+    }
+  }
+  world_.transmit(now_, index_, Port::wire, bare);
 }
 
 void Machine::forward(Port port, const Packet& packet, Bytes frame) {
@@ -270,7 +319,8 @@ void Machine::forward(Port port, const Packet& packet, Bytes frame) {
   set_ttl(copy, packet.v6, entering && packet.ttl >= kLeastRaisedTtl ? 255 : packet.ttl - 1);
   readdress(copy, exit->to, exit->port == Port::access ? kGatewayMac : radio_mac(index_));
   if (exit->port == Port::radio) return enqueue(exit->to, packet, std::move(copy));
-  if (exit->port == Port::access && daemon_ && !paused_) {
+  if (exit->port == Port::wire) return leave_district(packet, copy);
+  if (daemon_ && !paused_) {
     copies_.add(clock(), exit->to,
                 kernel_.in_pool(packet.v6, packet.destination, packet.destination6).value(), copy);
   }

@@ -38,6 +38,7 @@ class Machine : Host {
 
  private:
   using Input = std::function<void()>;
+  static constexpr size_t kGuesses = 2;
 
   Forwarding& forwarding() override { return kernel_; }
   void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) override;
@@ -45,6 +46,7 @@ class Machine : Host {
   void deauthenticate(Mac phone) override { world_.deauthenticate(now_, index_, phone); }
   size_t replay(const Departure& departure, const NextHop& via) override;
   void expect_replay(Ipv4 address) override;
+  void send_again(Bytes packet) override;
   void save(Bytes bytes, bool replace) override;
   void report(const Event& event) override;
 
@@ -67,6 +69,8 @@ class Machine : Host {
   template <class Inputs>
   void run(const Inputs& inputs);
   void arm();
+  void take_from_phone(Ipv4 sender, const Packet& packet, Bytes frame);
+  void leave_district(const Packet& packet, Bytes frame);
   void forward(Port port, const Packet& packet, Bytes frame);
   void enqueue(Mac neighbour, const Packet& packet, Buffer frame);
   void dequeue();
@@ -74,17 +78,19 @@ class Machine : Host {
   World& world_;
   const RouterIndex index_;
   const Settings settings_;
+  const bool nat_;
+  Time now_;
   Random random_;
   Kernel kernel_;
   ModelDisk disk_;
   Processor processor_;
   std::unique_ptr<Router> daemon_;
   std::string crash_;
+  std::set<std::pair<Ipv4, uint32_t>> translated_;  // the addresses and ports of a border's TCP connections
   roaming::ReplayBuffer copies_;
   bpf::Arrivals arrivals_{};
   boost::unordered_flat_map<uint32_t, Time> talkers_;  // when each address last sent a packet
 
-  Time now_;
   Duration clock_offset_{};
   bool powered_ = false;
   bool radio_up_ = true;
@@ -94,7 +100,7 @@ class Machine : Host {
   bool phones_last_ = false;                           // in this pause
   std::vector<Input> backlog_;                         // of a daemon that is paused or busy
   std::vector<Input> put_off_;                         // phones' frames, which join its end at the resume
-  std::array<size_t, 2> queued_{};                     // frames in it, by Port
+  std::array<size_t, 3> queued_{};                     // frames in it, by Port or kGuesses
   std::vector<std::pair<Time, Buffer>> routine_;       // unread multicasts, with their times of arrival
   std::deque<std::tuple<Time, Port, Buffer>> outbox_;  // frames that a slow daemon has yet to get to
   Time exit_at_ = kNever;                              // in a restart

@@ -11,7 +11,8 @@ Settings settings_of(const Scenario& scenario, const RunOptions& options, Router
           .routes = options.routes,
           .keys = {key},
           .lease = scenario.lease,
-          .link_kbps = scenario.link_kbps};
+          .link_kbps = scenario.link_kbps,
+          .translates = scenario.nat};
 }
 
 }  // namespace tidemesh::lab

@@ -25,8 +25,9 @@ struct Flow {
 
   bool v4() const { return (fingerprint & 1) != 0; }
   bool tcp() const { return (fingerprint & 2) != 0; }
-  // It stands for all the flows of its kind that found no room.
-  bool overflow() const { return fingerprint < 4; }
+  // The fingerprint of an overflow, which stands for all the flows of a kind that found no room.
+  uint32_t kind() const { return fingerprint % 4; }
+  bool overflow() const { return fingerprint == kind(); }
   bool operator==(const Flow&) const = default;
 };
 

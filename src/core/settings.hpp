@@ -77,6 +77,7 @@ struct Settings {
   std::vector<Ipv6> dns6;
   std::string portal;         // RFC 8910 captive portal URI, or empty
   uint32_t link_kbps = 2000;  // control traffic is paced to a share of this
+  bool translates = true;     // as a border, it gives phones' IPv4 connections its own address
   std::string name;
   std::optional<Position> position;
   // An IPv6 /64 in which every router can be reached. Off because each change of next hop then costs a

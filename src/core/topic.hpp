@@ -46,6 +46,10 @@ enum class Topic : uint8_t {
   unused,
   peers = 64,
   namesake = 72,
+  hand_flows = 88,
+  want_flows,
+  ask_border,
+  let_out,
   // The operator's; docs/admin.md lists their formats.
   parcel = 96,
   receipt,

@@ -360,6 +360,7 @@ Config read_config(const std::string& path, const std::string& original) {
                 .uplink_check = read_uplink_check(file)};
   config.open_ports = read_open_ports(file, config.settings);
   config.border = read_border_policy(file);
+  config.settings.translates = config.border.nat;
   config.border.open_ports = config.open_ports;
   if (const auto value = file.find("forwarding"); value && value->one_of({"bpf", "netlink"}) == 1)
     value->refuse("the \"netlink\" back end was removed in 0.5; delete this line");

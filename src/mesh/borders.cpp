@@ -32,7 +32,7 @@ std::vector<Borders::Entry> Borders::list() const {
     }
     latest = recency;
     entries.push_back({id.hardware(), known.standing.upstream, known.standing.preference,
-                       known.lost ? std::nullopt : mesh_.find(id)});
+                       known.lost ? std::nullopt : mesh_.find(id), known.standing.translates});
   }
   return entries;
 }

@@ -14,6 +14,7 @@ class Borders {
     Upstreams upstream;  // as last heard
     uint8_t preference = 0;
     std::optional<Anchor> anchor;  // while it is in reach; kSelf if it is this router
+    bool translates = false;
     auto rank(bool v4) const { return std::tuple(upstream.of(v4), !upstream.silent(v4), preference); }
     bool operator==(const Entry&) const = default;
   };

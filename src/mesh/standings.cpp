@@ -19,8 +19,9 @@ bool in_range(const Upstreams& upstream) { return upstream.best() <= Upstream::w
 void Standings::publish(Upstreams upstream, uint8_t preference) {
   const auto own = known_.find(context_.id);
   const Standing last = own == known_.end() ? Standing{} : own->second.standing;
-  if (last.upstream != upstream || last.preference != preference)
-    take({context_.id, last.serial + 1, upstream, preference}, std::nullopt);
+  const bool translates = context_.settings.translates;
+  if (last.upstream != upstream || last.preference != preference || last.translates != translates)
+    take({context_.id, last.serial + 1, upstream, preference, translates}, std::nullopt);
 }
 
 bool Standings::reaches(RouterId id) const {

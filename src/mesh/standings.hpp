@@ -15,7 +15,8 @@ struct Standing {
   uint32_t serial = 0;  // rises with each change
   Upstreams upstream;
   uint8_t preference = 0;
-  auto fields() { return std::tie(id, serial, upstream, preference); }
+  bool translates = false;
+  auto fields() { return std::tie(id, serial, upstream, preference, translates); }
 };
 
 // Floods the borders' standings. Phones have no way out until a failure is known, so each goes on at once, by

@@ -118,7 +118,11 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
   // A probe may be answered over both protocols.
   if (how == Sighting::answer && (medium == Medium::ipv6) == station.use.ipv6_only())
     clones_.on_answer(phone);
-  if (how == Sighting::arrival) where.arrived = arrived;
+  if (how == Sighting::arrival) {
+    where.arrived = arrived;
+    for (const Ipv4 routed : station.routed)
+      helpers_.exits.on_arrived({routed, phone, exits::Arrival::From::here});
+  }
   review(station);
 }
 
@@ -162,6 +166,9 @@ void Presence::on_listed(Station& station, Time associated) {
 void Presence::on_request(const access::LeaseRequest& request) {
   Station& station = this->station(request.phone);
   if (request.kind != access::LeaseRequest::Kind::renewing) station.evictions.on_asking();
+  if (request.kind != access::LeaseRequest::Kind::selecting)
+    station.newcomer = !request.address && station.routed.empty() &&
+                       (station.newcomer || table_.claims().of(request.phone).empty());
   station.use.on_request(request);
   review_by(station, context_.now);
 }
@@ -401,12 +408,25 @@ void Presence::ask(Station& station) {
   if (!station.routed.empty()) probe(station, 3 * kAnswerWait);
 }
 
+exits::Arrival Presence::arrival_of(const Station& station, Ipv4 address) const {
+  using From = exits::Arrival::From;
+  if (station.newcomer && !station.use.standing(address).unclaimed())
+    return {address, station.phone, From::nowhere};
+  const Location before = table_.location(address);
+  if (!before.known()) return {address, station.phone, From::elsewhere};
+  if (before.anchor == kSelf && !station.outbid.contains(address))
+    return {address, station.phone, From::here};
+  return {address, station.phone, From::elsewhere, mesh_.id_of(before.anchor),
+          best_location(station, address).version};
+}
+
 void Presence::announce(Station& station, Ipv4 address) {
   assert(!station.use.standing(address).barred());
   const table::PhoneTag tag = tag_for(station, address);
   const Location before = table_.location(address);
   const Outbid best = best_location(station, address);
   const bool winner_unheard = before.known() && before.anchor == kSelf && station.outbid.contains(address);
+  const exits::Arrival arrival = arrival_of(station, address);
   station.outbid.erase(address);
   // A presumption is dated by the last real sighting, so that it does not pass for a roam.
   const Time seen = std::max(station.where.last_seen(), context_.now - context_.settings.lease);
@@ -415,6 +435,8 @@ void Presence::announce(Station& station, Ipv4 address) {
       displace({address, std::max(best.version + 1, table_.clock().ago(context_.now - seen)), tag});
     guests_[address] = &station;
     station.routed.insert(std::ranges::upper_bound(station.routed, address), address);
+    station.newcomer = false;
+    helpers_.exits.on_arrived(arrival);
     helpers_.routes.deliver(address, station.phone);
     roll_call_.add(address, station);
     station.unleased_since = kNever;
@@ -431,6 +453,7 @@ void Presence::withdraw(Ipv4 address) {
   station.routed.erase(std::ranges::find(station.routed, address));
   if (station.preserved == address) station.preserved.reset();
   helpers_.routes.stop_delivering(address);
+  helpers_.exits.on_withdrawn(address);
   roll_call_.remove(address);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "exits/exits.hpp"
 #include "roaming/clones.hpp"
 #include "roaming/entitlement.hpp"
 #include "roaming/handover.hpp"
@@ -16,6 +17,7 @@ class Presence {
   struct Helpers {
     HostRoutes& routes;
     Handover& handover;
+    exits::Exits& exits;
     access::Server& server;
     Entitlement::OnBarred on_barred;
   };
@@ -78,6 +80,7 @@ class Presence {
   Verdict seek(Station& station, Ipv4 address);
   Duration time_to_answer(const Station& station) const;
   void ask(Station& station);
+  exits::Arrival arrival_of(const Station& station, Ipv4 address) const;
   void announce(Station& station, Ipv4 address);
   void withdraw(Ipv4 address);
   void displace(const Outbid& by);

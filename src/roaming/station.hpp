@@ -34,6 +34,7 @@ struct Station {
   Time last_shared = Time::min();          // when another phone on credit last took its route
   Time asked_until = kNever;               // its time to answer for a route that it lacks
   Anchor came_from = kSelf;                // by the table, when it last arrived
+  bool newcomer = false;                   // it has asked for any address, and had none
   std::optional<Ipv4> preserved;           // the routed address that the next daemon will know to be in use
   Timer review;
 

@@ -46,6 +46,7 @@ class Router::Parts final : babel::Speaker::Listener,
   leasing::Conflicts conflicts;
   leasing::Leasing leases;
 
+  exits::Exits exits;
   roaming::HostRoutes routes;
   roaming::Handover handover;
   roaming::Presence presence;

@@ -37,8 +37,8 @@ void Router::on_access_frame(Time now, Time arrived, Bytes frame) {
   parts_->at(now).server.on_frame(arrived, frame);
 }
 
-void Router::on_unsure_packet(Time now, const UnsurePacket& /*packet*/) {
-  parts_->at(now).context.count("exits.guesses");
+void Router::on_unsure_packet(Time now, const UnsurePacket& packet) {
+  parts_->at(now).exits.on_unsure(packet);
 }
 
 void Router::on_station(Time now, Time arrived, Mac phone, StationEvent event) {

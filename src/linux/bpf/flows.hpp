@@ -58,7 +58,7 @@ struct FlowSet {
   static constexpr __u32 kBeats = 1 << 14;
   static constexpr __u32 kTcpLife = 6930;  // 2 hours and 4 minutes (RFC 5382, REQ-5)
   static constexpr __u32 kOtherLife = 168;
-  static constexpr __u32 kClosingLife = 10;
+  static constexpr __u32 kClosingLife = 112;  // the far end may not have finished
   // A flow that has been silent here for longer may have been ended, and have begun again elsewhere.
   static constexpr __u32 kGuessLife = 28;
   static constexpr __u32 kRows = 3;
@@ -81,6 +81,10 @@ struct FlowSet {
       const __u32 life = kOtherLife + (fingerprint / kFlowIsTcp & 1) * (kTcpLife - kOtherLife);
       return __builtin_bit_cast(__u64, *this) != 0 && idle(beat) <= life - closing * (life - kClosingLife);
     }
+    __attribute__((always_inline)) bool is_spent(__u32 beat) const {
+      const __u32 limit = kGuessLife + (fingerprint / kFlowIsTcp & 1) * kTcpLife;
+      return idle(beat) > limit - closing * (limit - 1);
+    }
   };
 
   static __u32 beat_of(__u64 now) { return (now >> kBeatShift) % kBeats; }
@@ -102,7 +106,10 @@ struct FlowSet {
       const bool may_be_old = incomplete != 0 || ((fingerprint & kFlowIsTcp) != 0 && !overflowed);
       if (wraps && may_be_old && role != Role::opening) return {Course::guess, best};
       place = room(beat, fingerprint, kOpenWays);
-      if (overflowed && (place == nullptr || role != Role::opening)) entry.exit = rest.exit;
+      if (overflowed && (role != Role::opening || (place == nullptr && rest.state == open))) {
+        entry.exit = rest.exit;
+        entry.state = rest.state;
+      }
       if (place == nullptr) {
         place = &rest;
         entry.fingerprint = fingerprint % kFlowKinds;
@@ -110,12 +117,13 @@ struct FlowSet {
     }
     if (entry.state == ended) {
       // A sender of datagrams that takes no notice goes on by another exit.
-      if ((fingerprint & kFlowIsTcp) == 0) *place = {};
+      *place = (fingerprint & kFlowIsTcp) != 0 ? after_use(entry, beat, Role::closing) : Entry{};
       return {Course::end, 0};
     }
     if (entry.exit == 0 && entry.state == open) entry.exit = best;
     *place = after_use(entry, beat, role);
-    if (entry.exit == 0 && entry.state == waiting) return {Course::drop, 0};
+    // Its border's kernel may be at work, though the daemon there does not answer.
+    if (entry.exit == 0 && entry.state == waiting) return {best != 0 ? Course::guess : Course::drop, best};
     return {Course::send, wraps ? static_cast<__u32>(entry.exit) : 0};
   }
 
@@ -153,11 +161,14 @@ struct FlowSet {
     return nullptr;
   }
 
-  // No live flow is ever pushed out.
+  // No flow in use is ever pushed out, nor an open TCP connection.
   __attribute__((always_inline)) Entry* room(__u32 beat, __u32 fingerprint, __u32 ways) {
     Entry* row = row_of(fingerprint);
     for (__u32 way = 0; way < ways; ++way) {
       if (!row[way].lives(beat)) return &row[way];
+    }
+    for (__u32 way = 0; way < ways; ++way) {
+      if (row[way].is_spent(beat)) return &row[way];
     }
     return nullptr;
   }

@@ -18,7 +18,7 @@ class Kernels : public testing::Test {
  protected:
   Kernels() {
     for (RouterIndex router = 0; router < 3; ++router) {
-      kernels.emplace_back(router, Pool{bench.scenario.pool}, false, watch, bench.world.tracer(router));
+      kernels.emplace_back(router, Pool{bench.scenario.pool}, false, watch, bench.world.tracer(router), now);
       views.push_back(&kernels.back());
     }
   }
@@ -37,6 +37,7 @@ class Kernels : public testing::Test {
 {"t": 5, "do": "cut", "links": [[0, 1]]})"};
   Truth truth{bench.scenario};
   TableWatch watch{1};
+  Time now;
   std::deque<Kernel> kernels;
   std::vector<const Kernel*> views;
 };

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "linux/bpf/flows.hpp"
+#include "world/wire.hpp"
+
+// What the BPF programs read from a phone's packet for the internet, and write into it.
+namespace tidemesh::lab {
+
+uint32_t fingerprint_of(const Packet& packet);
+bpf::Role role_of(const Packet& packet);
+
+// The course is to send or to guess. One with no exit is no wrapping.
+Buffer wrapped(Bytes frame, bpf::Course course);
+bpf::Course course_of(const Packet& packet);
+
+// Tells the phone that the packet's connection is over. A reset has no answer, and only IPv4 is ever ended.
+std::optional<Buffer> refusal(const Packet& packet, Bytes frame, Ipv4 gateway);
+
+}  // namespace tidemesh::lab

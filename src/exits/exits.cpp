@@ -1,0 +1,283 @@
+#include "exits/exits.hpp"
+
+#include <utility>
+
+namespace tidemesh::exits {
+namespace {
+
+using State = Flow::State;
+
+constexpr size_t kMaxDeparted = 2048;
+constexpr Duration kSweepEvery = 5s;
+// A set is kept for a new router that has not had it yet, or longer for a phone that is off the air.
+constexpr Duration kKeptForHeir = 5s;
+constexpr Duration kKeptForPhone = 3min;
+constexpr unsigned kReminders = 2;
+constexpr Duration kLongestReminder = 300ms;
+// Well within bpf::FlowSet::kGuessLife.
+constexpr Duration kLately = 20s;
+// A call that a phone brings is heard this soon, and then makes no such pause for so long, unanswered. A new
+// connection waits for its handshake.
+constexpr Duration kCallResumes = 500ms;
+constexpr Duration kCallPause = 250ms;
+constexpr Duration kCallProven = 1s;
+
+template <typename Flows>
+auto* find(Flows& flows, uint32_t fingerprint) {
+  const auto found = std::ranges::find(flows, fingerprint, &Flow::fingerprint);
+  return found != flows.end() ? &*found : nullptr;
+}
+
+bool unplaced(const Flow& flow) { return !flow.exit && flow.state != State::open; }
+
+// The far end knows a connection by the exit that it has used last.
+bool outdates(const Flow& news, const Flow& known) {
+  return news.exit &&
+         (!known.exit || news.idle < known.idle || (known.state != State::open && news.exit != known.exit));
+}
+
+}  // namespace
+
+Exits::Exits(Context& context, mesh::Mesh& mesh, mesh::Borders& borders, Ipv4 outbound)
+    : context_(context),
+      mesh_(mesh),
+      forwarding_(context.host.forwarding()),
+      outlook_(context, borders),
+      canvass_(context, mesh, borders,
+               [this](Ipv4 address, const std::vector<ToldFlow>& flows) {
+                 on_let_out(guests_.at(address), flows);
+               }),
+      ledger_(context, mesh),
+      unsure_(context) {
+  borders.watch([this] { on_borders_changed(); });
+  on_arrived({.address = outbound});
+  context_.after(sweeping_, kSweepEvery, [this] { sweep(); });
+}
+
+std::optional<Mac> Exits::phone_at(Ipv4 address) const {
+  const auto found = guests_.find(address);
+  return found != guests_.end() ? std::optional(found->second.phone) : std::nullopt;
+}
+
+void Exits::on_arrived(const Arrival& arrival) {
+  const Ipv4 address = arrival.address;
+  if (phone_at(address).value_or(arrival.phone) != arrival.phone) forget(address);
+  Guest& guest = guests_[address];
+  if (std::exchange(guest.left, kNever) != kNever) --departed_;
+  guest.address = address;
+  guest.phone = arrival.phone;
+  guest.arrived = context_.now;
+  if (arrival.from != Arrival::From::here || guest.heir) {
+    guest.complete = guest.vouched = guest.newcomer = arrival.from == Arrival::From::nowhere;
+    guest.old_router = arrival.old_router;
+    guest.old_version = arrival.old_version;
+    guest.reminders = 0;
+    guest.remind_at = context_.now;
+    guest.heir.reset();
+    canvass_.forget(address);
+  }
+  if (guest.vouched) canvass_.forget(address);
+  if (outlook_.wraps()) review(guest);
+}
+
+void Exits::on_withdrawn(Ipv4 address) {
+  Guest& guest = guests_.at(address);
+  guest.left = context_.now;
+  guest.stale.clear();
+  guest.review.cancel();
+  canvass_.forget(address);
+  while (!unsure_.of(address).empty()) unsure_.discard(address, unsure_.of(address).begin()->first);
+  if (++departed_ > kMaxDeparted)
+    forget(std::ranges::min_element(guests_, {}, [](const auto& each) { return each.second.left; })->first);
+}
+
+void Exits::forget(Ipv4 address) {
+  if (guests_.extract(address).mapped().left != kNever) --departed_;
+  canvass_.forget(address);
+  forwarding_.forget_flows(FlowSide::hosted, address);
+}
+
+void Exits::sweep() {
+  context_.after(sweeping_, kSweepEvery, [this] { sweep(); });
+  on_borders_changed();
+  std::vector<Ipv4> gone;
+  for (const auto& [address, guest] : guests_) {
+    if (guest.left < context_.now - (guest.heir ? kKeptForHeir : kKeptForPhone)) gone.push_back(address);
+  }
+  for (const Ipv4 address : gone) forget(address);
+  // The last daemon may have left sets of phones that this one has never met.
+  if (context_.now < context_.started + kKeptForPhone || std::exchange(inheritance_swept_, true)) return;
+  for (const Ipv4 address : forwarding_.phones_with_flows(FlowSide::hosted)) {
+    if (!guests_.contains(address)) forwarding_.forget_flows(FlowSide::hosted, address);
+  }
+}
+
+void Exits::on_moved(Ipv4 address, RouterId new_router, uint32_t version) {
+  Guest& guest = guests_.at(address);
+  guest.heir = {new_router, version};
+  if (outlook_.wraps()) hand(guest, new_router);
+}
+
+void Exits::hand(const Guest& guest, RouterId to) {
+  const bool all = guest.complete && guest.heir && guest.heir->router == to;
+  HandFlows handed{guest.address, all ? guest.heir->version : 0};
+  for (const Flow& flow : forwarding_.flows(FlowSide::hosted, guest.address))
+    handed.flows.push_back(told(flow, guest.waits.waited(flow.fingerprint, context_.now)));
+  mesh_.send_routed(to, encode(handed));
+}
+
+void Exits::on_message(RouterId from, const WantFlows& wish) {
+  if (phone_at(wish.address) == wish.phone) hand(guests_.at(wish.address), from);
+}
+
+void Exits::on_message(RouterId /*from*/, const HandFlows& handed) {
+  const auto found = guests_.find(handed.address);
+  if (found == guests_.end()) return;
+  Guest& guest = found->second;
+  const bool completes = !guest.vouched && handed.complete_at > guest.old_version;
+  if (completes) guest.complete = guest.vouched = true;
+  review(guest, heard(handed.flows));
+  // The phone has outrun its flows.
+  if (completes && guest.heir) hand(guest, guest.heir->router);
+}
+
+void Exits::on_let_out(Guest& guest, const std::vector<ToldFlow>& flows) {
+  std::vector<ToldFlow> news;
+  for (const ToldFlow& flow : flows) {
+    const bool may_have_moved = flow.overflow() || (!flow.tcp() && flow.idle > kLately);
+    (may_have_moved && guest.stale.size() < kMaxFlows ? guest.stale : news).push_back(flow);
+  }
+  if (!news.empty() || canvass_.done_at(guest.address) <= context_.now) review(guest, std::move(news));
+}
+
+void Exits::on_unsure(const UnsurePacket& packet) {
+  const auto found = guests_.find(packet.address);
+  if (found == guests_.end() || found->second.left != kNever) return;
+  context_.count("exits.guesses");
+  if (unsure_.add(packet)) review(found->second);
+}
+
+void Exits::on_borders_changed() {
+  const bool wrapped = outlook_.wraps();
+  if (outlook_.update()) {
+    for (auto& [address, guest] : guests_) {
+      // With one border, no flows were handed over.
+      if (!wrapped && outlook_.wraps() && !guest.vouched) guest.old_router.reset();
+      if (guest.left == kNever) review(guest);
+    }
+  }
+  forwarding_.choose_exits(outlook_.choice());
+  canvass_.on_borders_changed();
+}
+
+void Exits::review(Guest& guest, std::vector<ToldFlow> news) {
+  const Time now = context_.now;
+  const bool hosted = guest.left == kNever;
+  Time due = hosted ? seek_flows(guest) : kNever;
+  if (guest.complete) std::ranges::move(std::exchange(guest.stale, {}), std::back_inserter(news));
+
+  const std::vector<Flow> before = forwarding_.flows(FlowSide::hosted, guest.address);
+  std::vector<Flow> flows = before;
+  for (const ToldFlow& flow : news) {
+    Flow* known = find(flows, flow.fingerprint);
+    if (known == nullptr) known = &flows.emplace_back(flow);
+    if (outdates(flow, *known)) *known = flow;
+    if (known->exit == flow.exit) guest.waits.resume(flow.fingerprint, now - flow.waited);
+  }
+  const std::vector<Flow> known = flows;
+  due = std::min(due, place_unsure(guest, flows));
+  due = std::min(due, guest.waits.judge(flows, outlook_, now));
+  if (hosted && std::ranges::any_of(flows, unplaced)) canvass_.open(guest.address);
+
+  const bool wary = now < wary_until(guest);
+  if (wary) due = std::min(due, wary_until(guest));
+  const bool complete = (guest.complete && !wary && !is_undecided(guest, flows)) || !outlook_.wraps();
+  std::vector<Flow> changed = flows;
+  std::erase_if(changed, [&](const Flow& flow) { return std::ranges::count(before, flow) > 0; });
+  forwarding_.bind_flows(guest.address, changed, complete);
+  release_unsure(guest, known, flows);
+  if (due == kNever || !hosted) return guest.review.cancel();
+  guest.review.set(context_.timers, due, [this, &guest] { review(guest); });
+}
+
+// The old router hands the flows over unasked, as soon as it hears of the roam.
+Time Exits::seek_flows(Guest& guest) {
+  if (guest.complete || !outlook_.wraps()) return kNever;
+  const auto anchor = guest.old_router ? mesh_.find(*guest.old_router) : std::nullopt;
+  if (!anchor || !mesh_.next_hop(*anchor)) {
+    guest.old_router.reset();
+  } else if (guest.remind_at <= context_.now) {
+    if (guest.reminders > 0) mesh_.send_routed(*anchor, encode(WantFlows{guest.address, guest.phone}));
+    guest.remind_at = context_.now + std::min(mesh_.timeout(*anchor, guest.reminders), kLongestReminder);
+    if (guest.reminders++ > kReminders) guest.old_router.reset();
+  }
+  const bool urgent = guest.reminders > 1 && !unsure_.of(guest.address).empty();
+  if (!guest.old_router || urgent) canvass_.open(guest.address);
+  const Time done = canvass_.done_at(guest.address);
+  guest.complete = done <= context_.now;
+  return guest.complete ? kNever : std::min(done, guest.old_router ? guest.remind_at : kNever);
+}
+
+Time Exits::wary_until(const Guest& guest) const {
+  return !guest.newcomer && outlook_.divided() ? guest.arrived + kCallResumes : Time::min();
+}
+
+// The kernel would take such a flow for new as soon as the set was complete.
+bool Exits::is_undecided(const Guest& guest, const std::vector<Flow>& flows) const {
+  return std::ranges::any_of(unsure_.of(guest.address), [&](const auto& each) {
+    return !Flow{each.first}.tcp() && find(flows, each.first) == nullptr;
+  });
+}
+
+// Adds those that nobody knows, once that is clear: as new, or as waiting for a border that is out of reach.
+Time Exits::place_unsure(const Guest& guest, std::vector<Flow>& flows) {
+  const Time now = context_.now;
+  Time due = kNever;
+  for (const auto& [fingerprint, record] : unsure_.of(guest.address)) {
+    if (find(flows, fingerprint) != nullptr) continue;
+    Flow flow{fingerprint};
+    const bool binds = outlook_.wraps() && outlook_.binds(flow.v4());
+    if (!guest.complete && outlook_.wraps() && (binds || canvass_.done_at(guest.address) == kNever)) continue;
+    const bool like_a_call = record.first < guest.arrived + kCallResumes &&
+                             std::max(record.longest_pause, now - record.last) < kCallPause;
+    const Flow* overflow = find(flows, flow.kind());
+    if (binds && (flow.tcp() || like_a_call)) {
+      canvass_.open(guest.address);
+      if (outlook_.divided() || !canvass_.all_answered(guest.address)) flow.state = State::waiting;
+    }
+    if (flow.state == State::waiting) {
+      const Time clear =
+          std::max(canvass_.done_at(guest.address), flow.tcp() ? now : record.first + kCallProven);
+      if (now < clear) {
+        due = std::min({due, clear, flow.tcp() ? kNever : record.last + kCallPause});
+        continue;
+      }
+    }
+    if (overflow != nullptr) {
+      flow.exit = overflow->exit;
+    } else if (flow.state == State::open) {
+      flow.exit = outlook_.borders().best(flow.v4());
+    }
+    flows.push_back(flow);
+  }
+  return due;
+}
+
+// `known` are the flows that a border may have let a guess out for.
+void Exits::release_unsure(const Guest& guest, const std::vector<Flow>& known,
+                           const std::vector<Flow>& placed) {
+  if (unsure_.of(guest.address).empty()) return;
+  const std::vector<Flow> bound = forwarding_.flows(FlowSide::hosted, guest.address);
+  for (const Flow& flow : placed) {
+    if (!unsure_.of(guest.address).contains(flow.fingerprint)) continue;
+    // Its packets would only come back as guesses.
+    if (unplaced(flow) || find(bound, flow.fingerprint) == nullptr) {
+      unsure_.discard(guest.address, flow.fingerprint);
+      continue;
+    }
+    const bool passes = find(known, flow.fingerprint) != nullptr && flow.idle < kLately;
+    unsure_.release(guest.address, flow.fingerprint, passes ? flow.exit : std::nullopt);
+  }
+}
+
+}  // namespace tidemesh::exits

@@ -1,0 +1,100 @@
+#pragma once
+
+#include "exits/canvass.hpp"
+#include "exits/ledger.hpp"
+#include "exits/unsure.hpp"
+#include "exits/waits.hpp"
+
+namespace tidemesh::exits {
+
+// A phone has associated, or is about to be delivered to.
+struct Arrival {
+  enum class From : uint8_t {
+    nowhere,  // the address is new to it
+    here,     // as far as the table knows
+    elsewhere,
+  };
+
+  Ipv4 address;
+  Mac phone;
+  From from = From::elsewhere;
+  std::optional<RouterId> old_router;
+  uint32_t old_version = 0;  // of the location that this router's will replace
+};
+
+// Keeps the sets of flows of the phones at this router right (docs/exits.md). The kernel adds new flows by
+// itself. This fetches those that began elsewhere, hands them on, and ends those whose exit is lost.
+class Exits {
+ public:
+  using Message = std::variant<HandFlows, WantFlows>;
+
+  // The router's own flows come from `outbound`.
+  Exits(Context& context, mesh::Mesh& mesh, mesh::Borders& borders, Ipv4 outbound);
+
+  void on_arrived(const Arrival& arrival);
+  void on_withdrawn(Ipv4 address);
+  // That router's location for the same phone has replaced this router's.
+  void on_moved(Ipv4 address, RouterId new_router, uint32_t version);
+  void on_unsure(const UnsurePacket& packet);
+  void on_message(RouterId from, const HandFlows& handed);
+  void on_message(RouterId from, const WantFlows& wish);
+
+  std::optional<Mac> phone_at(Ipv4 address) const;
+  Canvass& canvass() { return canvass_; }
+  Ledger& ledger() { return ledger_; }
+  Ledger::Carried carried() const { return ledger_.carried(); }
+
+ private:
+  // The one router that may take a set for complete, since the phone may have begun flows there.
+  struct Heir {
+    RouterId router;
+    uint32_t version = 0;
+  };
+
+  struct Guest {
+    Ipv4 address;
+    Mac phone;
+    Time arrived;
+    Time left = kNever;
+    std::optional<RouterId> old_router;  // while it is being waited for
+    uint32_t old_version = 0;
+    unsigned reminders = 0;
+    Time remind_at;
+    bool newcomer = false;  // it came with no flows
+    bool vouched = false;   // that, or its old router has handed them all over
+    bool complete = false;  // that, or the borders have been asked
+    std::optional<Heir> heir;
+    std::vector<ToldFlow> stale;  // from borders, until it is known that no other has seen them since
+    Waits waits;
+    Timer review;
+  };
+
+  void on_borders_changed();
+  void on_let_out(Guest& guest, const std::vector<ToldFlow>& flows);
+  void sweep();
+  void forget(Ipv4 address);
+  void hand(const Guest& guest, RouterId to);
+  // Takes the news, and does all that is due.
+  void review(Guest& guest, std::vector<ToldFlow> news = {});
+  // These say when they are next due.
+  Time seek_flows(Guest& guest);
+  Time place_unsure(const Guest& guest, std::vector<Flow>& flows);
+  void release_unsure(const Guest& guest, const std::vector<Flow>& known, const std::vector<Flow>& placed);
+  bool is_undecided(const Guest& guest, const std::vector<Flow>& flows) const;
+  // Until then, a stream of datagrams may be a call from beyond a split.
+  Time wary_until(const Guest& guest) const;
+
+  Context& context_;
+  mesh::Mesh& mesh_;
+  Forwarding& forwarding_;
+  Outlook outlook_;
+  Canvass canvass_;
+  Ledger ledger_;
+  Unsure unsure_;
+  std::map<Ipv4, Guest> guests_;  // those that are hosted, and kMaxDeparted more
+  size_t departed_ = 0;
+  bool inheritance_swept_ = false;
+  Timer sweeping_;
+};
+
+}  // namespace tidemesh::exits

@@ -1,0 +1,56 @@
+#include "exits/ledger.hpp"
+
+#include <utility>
+
+namespace tidemesh::exits {
+namespace {
+
+constexpr Duration kBetweenSweeps = 5s;
+// Each set costs a system call, and a lone border has one for every phone in the district.
+constexpr size_t kSetsAtOnce = 100;
+constexpr Duration kBetweenSteps = 100ms;
+constexpr size_t kAnswerHeader = 10;
+
+}  // namespace
+
+LetOut::Phone let_out_for(Forwarding& forwarding, Ipv4 address) {
+  LetOut::Phone phone{address};
+  for (const Flow& flow : forwarding.flows(FlowSide::let_out, address))
+    phone.flows.emplace_back(told(flow)).exit.reset();
+  return phone;
+}
+
+Ledger::Ledger(Context& context, mesh::Mesh& mesh) : context_(context), mesh_(mesh) {
+  context_.after(sweeping_, kBetweenSweeps, [this] { sweep(); });
+}
+
+void Ledger::on_message(RouterId from, const AskBorder& question) {
+  LetOut answer{question.round};
+  size_t bytes = kAnswerHeader;
+  for (const Ipv4 address : question.addresses) {
+    LetOut::Phone phone = let_out_for(context_.host.forwarding(), address);
+    Writer measure;
+    wire::put(measure, phone);
+    if (bytes + measure.bytes().size() > mesh::kMaxPayload) {
+      mesh_.send_routed(from, encode(std::exchange(answer, {question.round})));
+      bytes = kAnswerHeader;
+    }
+    bytes += measure.bytes().size();
+    answer.phones.push_back(std::move(phone));
+  }
+  mesh_.send_routed(from, encode(answer));
+}
+
+void Ledger::sweep() {
+  Forwarding& forwarding = context_.host.forwarding();
+  if (unswept_.empty()) unswept_ = forwarding.phones_with_flows(FlowSide::let_out);
+  for (size_t swept = 0; swept < kSetsAtOnce && !unswept_.empty(); ++swept, unswept_.pop_back()) {
+    const size_t flows = forwarding.flows(FlowSide::let_out, unswept_.back()).size();
+    if (flows == 0) forwarding.forget_flows(FlowSide::let_out, unswept_.back());
+    counted_ = {counted_.phones + (flows > 0 ? 1 : 0), counted_.flows + flows};
+  }
+  if (unswept_.empty()) carried_ = std::exchange(counted_, {});
+  context_.after(sweeping_, unswept_.empty() ? kBetweenSweeps : kBetweenSteps, [this] { sweep(); });
+}
+
+}  // namespace tidemesh::exits

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "exits/messages.hpp"
+#include "mesh/mesh.hpp"
+
+namespace tidemesh::exits {
+
+LetOut::Phone let_out_for(Forwarding& forwarding, Ipv4 address);
+
+// A border's side: tells other routers what it has let out, and frees the sets whose flows have all lapsed.
+class Ledger {
+ public:
+  using Message = std::variant<AskBorder>;
+
+  struct Carried {
+    size_t phones = 0;
+    size_t flows = 0;
+  };
+
+  Ledger(Context& context, mesh::Mesh& mesh);
+
+  void on_message(RouterId from, const AskBorder& question);
+  // As of the last sweep.
+  Carried carried() const { return carried_; }
+
+ private:
+  void sweep();
+
+  Context& context_;
+  mesh::Mesh& mesh_;
+  std::vector<Ipv4> unswept_;
+  Carried counted_;
+  Carried carried_;
+  Timer sweeping_;
+};
+
+}  // namespace tidemesh::exits

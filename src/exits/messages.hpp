@@ -1,0 +1,71 @@
+#pragma once
+
+#include "core/flow.hpp"
+#include "core/messages.hpp"
+
+namespace tidemesh::exits {
+
+// No set holds more.
+inline constexpr size_t kMaxFlows = 52;
+
+struct ToldFlow : Flow {
+  uint16_t idle_seconds = 0;
+  Duration waited{};  // for its exit
+  auto fields() { return std::tie(fingerprint, exit, idle_seconds, state, closing, waited); }
+};
+
+inline ToldFlow told(const Flow& flow, Duration waited = {}) {
+  return {flow, static_cast<uint16_t>(std::chrono::ceil<Seconds>(flow.idle).count()), waited};
+}
+
+// Those that a set could hold, with Flow::idle filled in.
+inline std::vector<ToldFlow> heard(const std::vector<ToldFlow>& all) {
+  std::vector<ToldFlow> sound;
+  for (const ToldFlow& flow : all) {
+    if (sound.size() < kMaxFlows && flow.fingerprint >> 22 == 0 && flow.exit.value_or(0) >> 24 == 0 &&
+        flow.state <= Flow::State::ended)
+      sound.emplace_back(flow).idle = Seconds(flow.idle_seconds);
+  }
+  return sound;
+}
+
+// From a phone's old router to its new one.
+struct HandFlows {
+  static constexpr Topic kTopic = Topic::hand_flows;
+  Ipv4 address;
+  // The version of the location that took the phone away, if these are all its flows; or else 0.
+  uint32_t complete_at = 0;
+  std::vector<ToldFlow> flows;
+  auto fields() { return std::tie(address, complete_at, flows); }
+};
+
+// From the new router, if that does not come.
+struct WantFlows {
+  static constexpr Topic kTopic = Topic::want_flows;
+  Ipv4 address;
+  Mac phone;
+  auto fields() { return std::tie(address, phone); }
+};
+
+struct AskBorder {
+  static constexpr Topic kTopic = Topic::ask_border;
+  uint32_t round = 0;
+  std::vector<Ipv4> addresses;
+  auto fields() { return std::tie(round, addresses); }
+};
+
+// The answer, or a part of it.
+struct LetOut {
+  struct Phone {
+    Ipv4 address;
+    std::vector<ToldFlow> flows;  // their exit is the sender
+    auto fields() { return std::tie(address, flows); }
+  };
+
+  static constexpr Topic kTopic = Topic::let_out;
+  uint32_t round = 0;
+  std::vector<Phone> phones;
+  auto fields() { return std::tie(round, phones); }
+};
+
+}  // namespace tidemesh::exits

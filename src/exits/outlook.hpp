@@ -1,0 +1,39 @@
+#pragma once
+
+#include "mesh/borders.hpp"
+
+namespace tidemesh::exits {
+
+// What the borders, and those that have been lost, mean for flows.
+class Outlook {
+ public:
+  Outlook(const Context& context, const mesh::Borders& borders) : context_(context), borders_(borders) {}
+
+  // The borders have changed. True if that may have changed more than the best exit.
+  bool update();
+
+  const mesh::Borders& borders() const { return borders_; }
+  ExitChoice choice() const { return {{borders_.best(false), borders_.best(true)}, wraps_}; }
+  // False while a flow can have no exit but the one that the default route leads to.
+  bool wraps() const { return wraps_; }
+  // A flow of that family may be reset if it leaves by another exit than its own, or than that one.
+  bool binds(bool v4) const;
+  bool binds(bool v4, ExitId exit) const;
+  // A phone may have been in another fragment, unseen: some border is out of reach, or was until lately.
+  bool divided() const;
+
+ private:
+  struct Known {
+    bool translates = false;
+    std::array<bool, 2> serves{};
+    Time lost = kNever;
+  };
+
+  const Context& context_;
+  const mesh::Borders& borders_;
+  std::map<ExitId, Known> known_;  // at most twice mesh::kMaxBorders
+  Time merged_until_ = Time::min();
+  bool wraps_ = false;
+};
+
+}  // namespace tidemesh::exits

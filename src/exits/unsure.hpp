@@ -1,0 +1,38 @@
+#pragma once
+
+#include "core/context.hpp"
+
+namespace tidemesh::exits {
+
+// The flows that phones are sending and that are not in their sets, with the packets that went as guesses.
+class Unsure {
+ public:
+  struct Sent {
+    std::optional<ExitId> guess;
+    Buffer bytes;
+  };
+  struct Record {
+    Time first;
+    Time last;
+    Duration longest_pause{};
+    std::vector<Sent> packets;
+  };
+  using Records = std::map<uint32_t, Record>;  // by fingerprint
+
+  explicit Unsure(Context& context) : context_(context) {}
+
+  // True if it is the first of its flow.
+  bool add(const UnsurePacket& packet);
+  const Records& of(Ipv4 address) const;
+  // Forgets the flow, and sends its packets again, but for those that were guessed to leave by `passed`.
+  void release(Ipv4 address, uint32_t fingerprint, std::optional<ExitId> passed);
+  void discard(Ipv4 address, uint32_t fingerprint);
+
+ private:
+  Context& context_;
+  std::map<Ipv4, Records> phones_;
+  const Records none_{};
+  size_t bytes_ = 0;
+};
+
+}  // namespace tidemesh::exits

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "exits/outlook.hpp"
+
+namespace tidemesh::exits {
+
+// How long each of one phone's flows has waited for its exit, here and at the routers before.
+class Waits {
+ public:
+  // A border that is back within 30 s resets nothing, and word of it may take five more.
+  static constexpr Duration kPatience = 35s;
+
+  Duration waited(uint32_t fingerprint, Time now) const;
+  void resume(uint32_t fingerprint, Time since);
+  // Gives each of the phone's flows the state that is due, and says when the next will change by itself.
+  Time judge(std::span<Flow> flows, const Outlook& outlook, Time now);
+
+ private:
+  std::map<uint32_t, Time> since_;  // by fingerprint; only flows of the last judge(), and those resumed since
+};
+
+}  // namespace tidemesh::exits
