@@ -24,6 +24,8 @@ constexpr Duration kFullFor = 500ms;
 constexpr Duration kWinnersPatience = 2s;
 // A wish waits for a stand-in too, and still leaves time to find another address.
 constexpr Duration kWishPatience = 4s;
+// Some phones gather offers for a second before they take one up.
+constexpr Duration kTimeToAccept = 2s;
 
 Seconds length(const Environment& env, bool firm) {
   return firm ? env.settings().lease : env.settings().tentative_lease();
@@ -123,6 +125,7 @@ bool Granter::on_request(Environment& env, const LeaseRequest& request) {
     env.wake(request.phone, kExchangeLife);
   }
   exchange->asked = env.now();
+  exchange->offered = kNever;
   if (!request.takes_any()) exchange->request = request;
   advance(env, *exchange);
   return true;
@@ -166,13 +169,17 @@ void Granter::on_message(Environment& env, RouterId from, const Loan& loan) {
 }
 
 // A claim that an earlier run saved is in the table by the time that this one is ready.
-void Granter::on_message(Environment& env, RouterId from, const Recall& recall) const {
+void Granter::on_message(Environment& env, RouterId from, const Recall& recall) {
   const Reservation& loan = recall.loan;
   if (!env.ready() || !env.ring().contains(loan.address)) return;
   const auto follows = [&](const Claim& record) {
     return record.phone == loan.phone && record.renewed >= loan.stamp &&
            (record.nonce == loan.nonce || !record.ended());
   };
+  // An offer promises nothing (RFC 2131 §4.3.1), and another phone is waiting.
+  if (const Exchange* exchange = find(env, loan.phone);
+      exchange != nullptr && exchange->offered <= env.now() - kTimeToAccept)
+    abandon(env, loan.phone);
   const auto open = exchanges_.find(loan.phone);
   const bool used = (open != exchanges_.end() && open->second.borrower.may_use(loan.nonce)) ||
                     env.saving(loan.address) || std::ranges::any_of(env.claims_at(loan.address), follows);
@@ -251,8 +258,9 @@ void Granter::advance(Environment& env, Exchange& exchange) {
   // could not tell which of its addresses it uses. One that is still here takes up an offer at once.
   const bool late = request.kind == Kind::commit && request.by_dhcp() && !standing.own &&
                     env.now() > exchange.asked + kPrompt;
-  if (request.kind == Kind::discover || late) return env.offer(request.phone, *address);
-  write(env, exchange, *address, standing);
+  if (request.kind != Kind::discover && !late) return write(env, exchange, *address, standing);
+  exchange.offered = std::min(exchange.offered, env.now());
+  env.offer(request.phone, *address);
 }
 
 // A refusal of an address that the phone may have is no reason for a NAK: the table will show who is right.

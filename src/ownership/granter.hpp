@@ -28,7 +28,7 @@ class Granter {
   void on_paused(Environment& env);
 
   void on_message(Environment& env, RouterId from, const Loan& loan);
-  void on_message(Environment& env, RouterId from, const Recall& recall) const;
+  void on_message(Environment& env, RouterId from, const Recall& recall);
   void on_confirmed(Environment& env, Mac phone, Ticket ticket, bool by_ten);
   void on_saved(Environment& env, const Claim& record, Ticket ticket, bool saved);
   void on_witnessed(Environment& env, const Claim& record, Ticket ticket, bool kept);
@@ -47,11 +47,12 @@ class Granter {
     Borrower borrower;
     Confirmation confirmation;
     Time awaited = kNever;  // since when a steward has said neither yes nor no
+    Time offered = kNever;  // when its last request got an offer
     bool wish_refused = false;
     bool saving = false;
     Duration saving_took{};  // if that was so long that the claim no longer covered the lease
     auto fields() {
-      return std::tie(request, ticket, asked, borrower, confirmation, awaited, wish_refused, saving,
+      return std::tie(request, ticket, asked, borrower, confirmation, awaited, offered, wish_refused, saving,
                       saving_took);
     }
   };

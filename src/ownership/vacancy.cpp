@@ -39,7 +39,7 @@ bool may_draw(const Environment& env, Ipv4 address) {
 bool vacant(const Environment& env, Ipv4 address, Mac phone, Grade grade) {
   if (env.ring().shared_since(address).has_value() != (grade == Grade::absent) || !may_draw(env, address))
     return false;
-  if (grade == Grade::unused) return env.claims_at(address).empty() && !env.located(address);
+  if (grade == Grade::unused && (!env.claims_at(address).empty() || env.located(address))) return false;
   return vacant(env, address, phone);
 }
 

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "counter.hpp"
 #include "ownership/vacancy.hpp"
 
@@ -174,11 +172,30 @@ TEST_F(Loans, TheBroadcastAddressOfASmallerPoolIsKeptByItsPhoneButGivenToNoOther
   }
 }
 
-struct LoansExpectedToFail : Loans {};
+TEST_F(Loans, ARecallTakesBackAnOfferOnlyOnceThePhoneHasHadTimeToAcceptIt) {
+  start();
+  ask(Kind::discover, address_of(kOther));
+  const Recall recall{
+      {address_of(kOther), kPhone, std::get<Borrow>(sent.at(0)).nonce, stamp(), kSelf.hardware()}};
+  pass(3s);
+  lend_as_asked();
+  ASSERT_THAT(offers, SizeIs(1));
+  pass(1500ms);
+  rules.on_message(*this, kOther, recall);
+  EXPECT_THAT(take<Unused>(), IsEmpty());
+  pass(500ms);
+  rules.on_message(*this, kOther, recall);
+  EXPECT_THAT(take<Unused>(), SizeIs(1));
+  ask(Kind::selecting, address_of(kOther));
+  EXPECT_THAT(acks, IsEmpty());
+  lend_as_asked();
+  pass(0s);
+  EXPECT_THAT(acks, SizeIs(1));
+}
 
-TEST_F(LoansExpectedToFail, TheBroadcastAddressOfASmallerPoolIsNotDrawnAsAnUnusedOne) {
-  const bool drawn = vacant(*this, chosen.pool.at(1023), kPhone, Grade::unused);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(drawn), "drawn");
+TEST_F(Loans, TheBroadcastAddressOfASmallerPoolIsNotDrawnAsAnUnusedOne) {
+  EXPECT_FALSE(vacant(*this, chosen.pool.at(1023), kPhone, Grade::unused));
+  EXPECT_TRUE(vacant(*this, chosen.pool.at(1022), kPhone, Grade::unused));
 }
 
 }  // namespace
