@@ -12,6 +12,7 @@ constexpr size_t kLots = 96;
 constexpr uint32_t kLotsOfLender = kLots / 4;
 // When many routers have just restarted, asking them all would keep the phone waiting.
 constexpr size_t kMostRefusals = 6;
+constexpr size_t kMostEnquiries = 16;  // for each refusal
 // For a steward that has answered, or that there is none of yet. A silent one is asked again by its round
 // trip.
 constexpr Duration kAskAgain = 250ms;
@@ -104,6 +105,23 @@ bool Borrower::ask_anyone(Environment& env, const Borrow& wanted) {
   return wait(env.ring().settled(env.now()));
 }
 
+// The table shows addresses that are on loan as vacant. Hearing that from each lender in turn would take as
+// many round trips.
+void Borrower::enquire(Environment& env) {
+  enquiry_ = enquiry_.value_or(borrow_.ticket);
+  size_t asked = 0;
+  for (const RouterId router : env.nearest_first()) {
+    if (left_.contains(router) || vacancies(env, router, borrow_.phone, Grade::spent, 1) == 0) continue;
+    env.send(router, Borrow{.ticket = *enquiry_, .phone = borrow_.phone, .enquiry = true});
+    if (++asked == kMostEnquiries) return;
+  }
+}
+
+void Borrower::on_other_answer(RouterId from, const Loan& loan) {
+  if (loan.ticket == enquiry_ && loan.verdict == Loan::Verdict::refused && loan.left > Grade::unused)
+    left_[from] = loan.left;
+}
+
 void Borrower::on_loan(Environment& env, const Loan& loan) {
   if (loan.verdict == Loan::Verdict::backed || loan.verdict == Loan::Verdict::lent) {
     if (borrow_.address.value_or(loan.address) == loan.address && env.ring().contains(loan.address) &&
@@ -120,6 +138,7 @@ void Borrower::on_loan(Environment& env, const Loan& loan) {
   }
   if (loan.verdict == Loan::Verdict::refused) {
     left_[*lender_] = loan.left > grade_ ? loan.left : Grade::none;
+    if (loan.left == Grade::none) enquire(env);
   } else if (!among(passed_, *lender_)) {
     passed_.push_back(*lender_);
     // The lender has most likely restarted, and will lend no unused address. In a rolling restart some router

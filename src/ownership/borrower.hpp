@@ -34,6 +34,7 @@ class Borrower {
   bool ask_anyone(Environment& env, const Borrow& wanted);
 
   void on_loan(Environment& env, const Loan& loan);
+  void on_other_answer(RouterId from, const Loan& loan);
   void on_timeout(const Environment& env);
 
   // Gives back a loan long before its steward would stop keeping it, or once another is the steward.
@@ -56,11 +57,12 @@ class Borrower {
 
   auto fields() {
     return std::tie(lender_, borrow_, asked_, loan_, attempts_, silences_, waiting_, resting_, refused_,
-                    put_off_, grade_, left_, passed_);
+                    put_off_, enquiry_, grade_, left_, passed_);
   }
 
  private:
   void send(Environment& env, RouterId to, const Borrow& wanted);
+  void enquire(Environment& env);
   std::optional<RouterId> choose(Environment& env, Mac phone, const std::vector<RouterId>& routers) const;
 
   std::optional<RouterId> lender_;  // was asked last
@@ -73,6 +75,7 @@ class Borrower {
   bool resting_ = false;  // between two rounds of a search
   bool refused_ = false;
   bool put_off_ = false;
+  std::optional<Ticket> enquiry_;
   Grade grade_ = Grade::unused;
   // At most one entry for each router.
   std::map<RouterId, Grade> left_;  // they have refused, and this is the best grade that each has

@@ -159,6 +159,7 @@ void Granter::on_timeout(Environment& env, Mac phone) {
 }
 
 void Granter::on_message(Environment& env, RouterId from, const Loan& loan) {
+  for (auto& [phone, exchange] : exchanges_) exchange.borrower.on_other_answer(from, loan);
   const auto asked = std::ranges::find_if(
       exchanges_, [&](const auto& entry) { return entry.second.borrower.awaits(from, loan.ticket); });
   Exchange* exchange = asked == exchanges_.end() ? nullptr : find(env, asked->first);

@@ -29,8 +29,9 @@ struct Borrow {
   uint16_t nonce = 0;           // of the claim that will follow
   std::optional<Ipv4> address;  // nothing: any of `grade`
   Grade grade = Grade::unused;
-  bool in_use = false;  // the phone says that it has a lease on `address`
-  auto fields() { return std::tie(ticket, phone, nonce, address, grade, in_use); }
+  bool in_use = false;   // the phone says that it has a lease on `address`
+  bool enquiry = false;  // it only asks what is left, and is to be refused
+  auto fields() { return std::tie(ticket, phone, nonce, address, grade, in_use, enquiry); }
 };
 
 // The steward's answer.

@@ -143,7 +143,7 @@ void Steward::on_message(Environment& env, RouterId from, const Borrow& borrow) 
     // Routers may remember different absent seats, and so grade an address differently.
     for (const Grade grade : {borrow.grade, Grade::spent, Grade::absent}) {
       const auto address = draw(env, borrow, grade);
-      if (address && grade <= borrow.grade) return lend(env, from, borrow, *address);
+      if (address && grade <= borrow.grade && !borrow.enquiry) return lend(env, from, borrow, *address);
       if (address) refusal.left = std::min(refusal.left, grade);
     }
   }
