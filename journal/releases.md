@@ -53,5 +53,6 @@ With no releases, the audit's /24 is full for longer. In one run, four phones as
 
 Keeping an offer for only 2 s in a tight pool was tried. The model then no longer reached the fault that `without_dated_answer` must find, so it was dropped.
 
-A smaller pool's broadcast address is refused to a phone that asks for it, but can still be drawn as an unused one. The one-line fix takes two addresses from a /26.
-`found-last-addresses-beyond-slow-links` then fails on 6 seeds of 40, its own among them, against 2 before and 2 on 0.4.0. That wait for the last addresses must be mended first.
+**Rule.** A steward that has run out already recalls its loans. A borrower now gives one up if its offer has been open for 2 s. So an offer lasts for as long as nobody needs the address, and a phone that comes late may still take it up.
+
+A smaller pool's broadcast address could still be drawn as an unused one. Ending that takes two addresses from a /26, which showed how slow [the search for the last ones](bug-k25-last-addresses.md) was.

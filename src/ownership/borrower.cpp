@@ -1,5 +1,7 @@
 #include "ownership/borrower.hpp"
 
+#include <utility>
+
 #include "base/random.hpp"
 #include "ownership/vacancy.hpp"
 
@@ -33,7 +35,10 @@ bool among(const std::vector<RouterId>& routers, RouterId router) {
 
 void Borrower::send(Environment& env, RouterId to, const Borrow& wanted) {
   if (lender_ != to || borrow_.address != wanted.address || borrow_.grade != wanted.grade) {
-    give_back(env);
+    const bool silent = lender_ && !loan_ && attempts_ > 0 && !borrow_.address && !wanted.address;
+    if (silent && std::ranges::count(overdue_, *lender_, &Overdue::lender) == 0)
+      overdue_.push_back({*std::exchange(lender_, {}), borrow_, asked_});
+    wanted.address ? give_back(env) : withdraw(env);
     lender_ = to;
     borrow_ = wanted;
     asked_ = env.now();
@@ -122,12 +127,29 @@ void Borrower::on_other_answer(RouterId from, const Loan& loan) {
     left_[from] = loan.left;
 }
 
-void Borrower::on_loan(Environment& env, const Loan& loan) {
+bool Borrower::may_use(uint16_t nonce) const {
+  return (lender_ && borrow_.nonce == nonce) ||
+         std::ranges::any_of(overdue_, [&](const Overdue& each) { return each.borrow.nonce == nonce; });
+}
+
+bool Borrower::awaits(RouterId from, Ticket ticket) const {
+  const auto asked = [&](const Overdue& each) { return each.lender == from && each.borrow.ticket == ticket; };
+  return !loan_ && ((lender_ == from && borrow_.ticket == ticket) || std::ranges::any_of(overdue_, asked));
+}
+
+void Borrower::on_loan(Environment& env, RouterId from, const Loan& loan) {
+  if (lender_ != from || borrow_.ticket != loan.ticket) {
+    if (loan.verdict < Loan::Verdict::backed) return;
+    const auto late = std::ranges::find(overdue_, from, &Overdue::lender);
+    withdraw(env);
+    std::tie(lender_, borrow_, asked_) = late->fields();
+    overdue_.erase(late);
+  }
   if (loan.verdict == Loan::Verdict::backed || loan.verdict == Loan::Verdict::lent) {
     if (borrow_.address.value_or(loan.address) == loan.address && env.ring().contains(loan.address) &&
         table::plausible(loan.stamp))
       loan_ = loan;
-    return;
+    return withdraw_overdue(env);
   }
   attempts_ = 0;
   // The ticket stays open, since a copy of the question that is still on its way may yet be granted.
@@ -175,6 +197,16 @@ void Borrower::reject(Environment& env) {
 }
 
 void Borrower::give_back(Environment& env) {
+  withdraw(env);
+  withdraw_overdue(env);
+}
+
+void Borrower::withdraw_overdue(Environment& env) {
+  for (const Overdue& each : std::exchange(overdue_, {})) env.send(each.lender, GiveBack{each.borrow.ticket});
+}
+
+// Only the question that was asked last.
+void Borrower::withdraw(Environment& env) {
   if (lender_) env.send(*lender_, GiveBack{borrow_.ticket});
   lender_.reset();
   loan_.reset();

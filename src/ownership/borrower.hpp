@@ -21,19 +21,18 @@ class Borrower {
   // That address, or any, has been asked for since the last timeout.
   bool waiting_for(std::optional<Ipv4> address) const { return waiting_ && borrow_.address == address; }
   // The borrower has a loan with that nonce, or has asked for one.
-  bool may_use(uint16_t nonce) const { return lender_ && borrow_.nonce == nonce; }
+  bool may_use(uint16_t nonce) const;
   // The lender that was asked last may have lent an address, in an answer that was lost.
   bool unanswered() const { return lender_ && !left_.contains(*lender_); }
-  bool awaits(RouterId from, Ticket ticket) const {
-    return lender_ == from && borrow_.ticket == ticket && !loan_;
-  }
+  bool awaits(RouterId from, Ticket ticket) const;
 
   // `wanted` has a ticket that is not in use.
   void ask_steward(Environment& env, const Borrow& wanted);
   // False if the table shows that no router in reach has an address.
   bool ask_anyone(Environment& env, const Borrow& wanted);
 
-  void on_loan(Environment& env, const Loan& loan);
+  void on_loan(Environment& env, RouterId from, const Loan& loan);
+  // Does nothing unless it is the answer to an enquiry.
   void on_other_answer(RouterId from, const Loan& loan);
   void on_timeout(const Environment& env);
 
@@ -57,10 +56,20 @@ class Borrower {
 
   auto fields() {
     return std::tie(lender_, borrow_, asked_, loan_, attempts_, silences_, waiting_, resting_, refused_,
-                    put_off_, enquiry_, grade_, left_, passed_);
+                    put_off_, enquiry_, grade_, left_, overdue_, passed_);
   }
 
  private:
+  // A question that the search has moved on from, since its answer is overdue. A yes still counts.
+  struct Overdue {
+    RouterId lender;
+    Borrow borrow;
+    Time asked;
+    auto fields() { return std::tie(lender, borrow, asked); }
+  };
+
+  void withdraw(Environment& env);
+  void withdraw_overdue(Environment& env);
   void send(Environment& env, RouterId to, const Borrow& wanted);
   void enquire(Environment& env);
   std::optional<RouterId> choose(Environment& env, Mac phone, const std::vector<RouterId>& routers) const;
@@ -79,7 +88,8 @@ class Borrower {
   Grade grade_ = Grade::unused;
   // At most one entry for each router.
   std::map<RouterId, Grade> left_;  // they have refused, and this is the best grade that each has
-  std::vector<RouterId> passed_;    // they were silent or not ready, which says nothing of their addresses
+  std::vector<Overdue> overdue_;
+  std::vector<RouterId> passed_;  // they were silent or not ready, which says nothing of their addresses
 };
 
 }  // namespace tidemesh::ownership

@@ -164,7 +164,10 @@ void Granter::on_message(Environment& env, RouterId from, const Loan& loan) {
       exchanges_, [&](const auto& entry) { return entry.second.borrower.awaits(from, loan.ticket); });
   Exchange* exchange = asked == exchanges_.end() ? nullptr : find(env, asked->first);
   if (exchange == nullptr) return;
-  exchange->borrower.on_loan(env, loan);
+  exchange->borrower.on_loan(env, from, loan);
+  // A long search would otherwise end with a stale confirmation, and then wait for another.
+  if (loan.verdict == Loan::Verdict::refused && exchange->request.takes_any())
+    exchange->confirmation.fresh(env, exchange->request.phone, exchange->ticket);
   if (loan.verdict != Loan::Verdict::later) exchange->awaited = kNever;
   advance(env, *exchange);
 }

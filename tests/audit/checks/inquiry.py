@@ -174,7 +174,14 @@ class Inquiry:
         known = claims and self.known(judge, hold, t - FLIGHT_S)
         return [claim for claim in claims
                 if hold.start < claim.end + FLIGHT_S or not (known or self._seen_to_end(claim, judge, t))
-                or self._back_unawares(claim, hold, judge, t) or self._declined_unawares(claim, hold, judge, t)]
+                or self._back_unawares(claim, hold, judge, t) or self._declined_unawares(claim, hold, judge, t)
+                or self._in_its_margin(claim, hold, t)]
+
+    def _in_its_margin(self, claim: Claim, hold: Hold, t: float) -> bool:
+        """A claim does not say how late its ACK was. The hold was granted across a split from it."""
+        grant = hold.acks[0]
+        return not claim.ending and t < claim.until + MARGIN_S + FLIGHT_S \
+            and claim.router not in self.truth.at(grant.t).fragment[grant.router]
 
     def _declined_unawares(self, claim: Claim, hold: Hold, judge: int, t: float) -> bool:
         """Its decline was across a split from this router. The hold's grant was too, or is only tentative."""

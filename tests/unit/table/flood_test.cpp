@@ -295,5 +295,27 @@ TEST(CatchUp, TurnsFromANeighbourThatDoesNotAnswer) {
   }
 }
 
+// Router 0 has the firm phone, and no node here answers a warning.
+TEST(Usurpers, HoldsThatNobodyAnswersDoNotAddUpAlongAPath) {
+  constexpr size_t kRival = 5;
+  TableNetwork net(kRival + 1);
+  for (size_t i = 0; i < kRival; ++i) net.link(i, i + 1);
+  net.run(3s);
+  net.cut(kRival - 1, kRival);
+  net.run(5s);
+  const Ipv4 address = net.address(0);
+  net[0].table.publish(
+      {table::until_for(net.context(0).now, 1h), address, 1, 1, 0, Mac::of(1), table::Claim::State::firm});
+  net.roam(0, 0);
+  net.run(2s);
+  net[kRival].table.publish_location(address, 0, 0s, table::tag_of(Mac::of(2)));
+  net.mend(kRival - 1, kRival);
+  net.run(2500ms);
+  EXPECT_GT(net.counted("locations_held"), 0U);
+  EXPECT_EQ(net[kRival - 1].version(address), net[0].version(address));
+  net.run(3s);
+  EXPECT_EQ(net[0].version(address), net[kRival].version(address));
+}
+
 }  // namespace
 }  // namespace tidemesh::test
