@@ -40,6 +40,14 @@ def test_a_lease_that_ended_before_a_grant_is_no_rival(ended: float, excused: bo
     assert fails("address_kept.not_refused", record) != excused
 
 
+@pytest.mark.parametrize("router, refused, excused", [(5, 51, True), (5, 52, False), (11, 51, False)])
+def test_a_lease_that_has_run_out_is_a_rival_only_in_its_margin_and_across_a_split(router: int, refused: int,
+                                                                                   excused: bool) -> None:
+    record = correct()
+    seen(ack(33, 4, router, D, 16), ack(49.6, 5, 10, D, TENTATIVE), nak(refused, 5, 10, D))(record)
+    assert fails("address_kept.not_refused", record) != excused
+
+
 @pytest.mark.parametrize("how, excused", [("declined", False), ("released", True)])
 def test_a_released_lease_is_still_a_rival(how: str, excused: bool) -> None:
     record = after_a_power_cut()

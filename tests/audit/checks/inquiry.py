@@ -16,6 +16,7 @@ SHOWN = 40  # findings of each check
 COUNTED = 20  # What is plainly right needs no excuse, so only one in so many is weighed, to show a count.
 QUORUM = 10
 ROAM_S = 2
+MARGIN_S = 2  # by which a claim outlasts its lease
 ASKING_S = 1  # to ask every router once
 FLIGHT_S = 0.5  # for a packet or a fault to take effect, and for this check's own delays
 
