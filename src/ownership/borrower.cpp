@@ -113,13 +113,16 @@ bool Borrower::ask_anyone(Environment& env, const Borrow& wanted) {
 // The table shows addresses that are on loan as vacant. Hearing that from each lender in turn would take as
 // many round trips.
 void Borrower::enquire(Environment& env) {
-  enquiry_ = enquiry_.value_or(borrow_.ticket);
-  size_t asked = 0;
+  std::vector<RouterId> lenders;
   for (const RouterId router : env.nearest_first()) {
-    if (left_.contains(router) || vacancies(env, router, borrow_.phone, Grade::spent, 1) == 0) continue;
-    env.send(router, Borrow{.ticket = *enquiry_, .phone = borrow_.phone, .enquiry = true});
-    if (++asked == kMostEnquiries) return;
+    if (lenders.size() == kMostEnquiries) break;
+    if (!left_.contains(router) && vacancies(env, router, borrow_.phone, Grade::spent, 1) > 0)
+      lenders.push_back(router);
   }
+  if (lenders.size() < 2) return;  // one is about to be asked anyway
+  enquiry_ = enquiry_.value_or(borrow_.ticket);
+  for (const RouterId lender : lenders)
+    env.send(lender, Borrow{.ticket = *enquiry_, .phone = borrow_.phone, .enquiry = true});
 }
 
 void Borrower::on_other_answer(RouterId from, const Loan& loan) {

@@ -193,6 +193,15 @@ TEST_F(Loans, ARecallTakesBackAnOfferOnlyOnceThePhoneHasHadTimeToAcceptIt) {
   EXPECT_THAT(acks, SizeIs(1));
 }
 
+TEST_F(Loans, AnEnquiryIsToldWhatIsLeftAndLentNothing) {
+  start();
+  rules.on_message(*this, kOther, Borrow{.ticket = 1, .phone = kPhone, .enquiry = true});
+  pass(0s);
+  const Loan answer = take<Loan>().at(0);
+  EXPECT_EQ(answer.verdict, Loan::Verdict::refused);
+  EXPECT_EQ(answer.left, Grade::unused);
+}
+
 TEST_F(Loans, TheBroadcastAddressOfASmallerPoolIsNotDrawnAsAnUnusedOne) {
   EXPECT_FALSE(vacant(*this, chosen.pool.at(1023), kPhone, Grade::unused));
   EXPECT_TRUE(vacant(*this, chosen.pool.at(1022), kPhone, Grade::unused));
