@@ -28,5 +28,5 @@ The three explorer seeds that first showed it now hold.
 | 1 and 3 | 3 | 15.8 s | 189 | 21.2 s | 169 |
 | All | 0 | 15.5 s | 421 | 17.3 s | 197 |
 
-Times and questions are means over the seeds. Reading had found only the last two causes, and the first gains the most for two lines.
+Times and questions are means over the seeds. As built, a single remaining lender gets no enquiry, and 1 seed of 200 fails. Reading had found only the last two causes, and the first gains the most for two lines.
 The second scenario still misses its 10 s: its farthest lender is a round trip of 6 s away.

@@ -28,13 +28,13 @@ set_tests_properties(expected_to_fail.ferry-on-a-full-channel PROPERTIES PASS_RE
 
 # The merge is at t=50.
 add_test(NAME expected_to_fail.larger-merge-among-slow-routers
-         COMMAND sh -c [[python3 "$1" 56000 >merge.jsonl && "$0" run merge.jsonl --engine sim --threads 1 --quiet --seed 2]]
+         COMMAND sh -c [[python3 "$1" 56000 >merge.jsonl && "$0" run merge.jsonl --engine sim --threads 1 --quiet --seed 3]]
                  $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/../scenarios/slow_merge.py)
 set_tests_properties(expected_to_fail.larger-merge-among-slow-routers PROPERTIES PASS_REGULAR_EXPRESSION "t=6[0-9][.][0-9]+ roam_reached")
 
-# Of seeds 2 to 19, only this one shows it.
+# Of seeds 2 to 6, only this one shows it.
 add_test(NAME expected_to_fail.new-phone-in-a-crowd-among-slow-routers
-         COMMAND sh -c [[python3 "$1" >crowd.jsonl && "$0" run crowd.jsonl --engine sim --threads 1 --quiet --seed 19]]
+         COMMAND sh -c [[python3 "$1" 56000 >crowd.jsonl && "$0" run crowd.jsonl --engine sim --threads 1 --quiet --seed 2]]
                  $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/../scenarios/slow_merge.py)
 set_tests_properties(expected_to_fail.new-phone-in-a-crowd-among-slow-routers PROPERTIES
                      PASS_REGULAR_EXPRESSION "t=[1-4]?[0-9][.][0-9]+ roam_reached")
