@@ -69,11 +69,11 @@ generations decided. Those are in the wrong order if the dead claim is from anot
 **Rule.** There is a third rank, *doubted*, below recalled. A router that sees a claim lose only for being recalled saves it as doubted, with the winner. A claim from a file with no deadlines starts so.
 The running record supersedes a doubted copy like any other, so nothing is ended, and no quorum or wait is needed. The mark is not flooded until a disk is read.
 
-| Part | What it is for |
+| Part | What fails without it alone |
 |---|---|
-| Saving the outcome | The four histories in which routers saw the claim lose. Without it, the model finds a blackout that changes a winner. |
-| Doubting 0.3.0's files | The fifth, in which the backup is restored during the blackout. With a later file that one is [a limit](limits-of-leases.md). |
-| Saving the running record over a doubted one | A true winner whose recalled copy came first would otherwise lose at the next blackout. |
+| Saving the outcome | The history with a later release's backup. The model also finds a blackout that changes a winner. |
+| Doubting 0.3.0's files | The one in which the backup is restored during the blackout. With a later file that one is [a limit](limits-of-leases.md). |
+| Saving the running record over a doubted one | A true winner whose recalled copy came first loses at the next blackout. |
 
 These lost by reasoning, and were not built.
 
