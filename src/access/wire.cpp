@@ -15,6 +15,17 @@ uint16_t icmpv6_checksum(const Ipv6& from, const Ipv6& to, Bytes message) {
   return checksum({from.bytes, to.bytes, Writer().u32(message.size()).u32(kIcmpv6).bytes(), message});
 }
 
+Writer ipv4_header(Ipv4 from, Ipv4 to, uint8_t protocol, size_t length) {
+  Writer ip;
+  ip.u8(0x45).u8(0).u16(20 + length).u32(0).u8(64).u8(protocol).u16(0).u32(from.value).u32(to.value);
+  ip.patch(10, checksum({ip.bytes()}), 2);
+  return ip;
+}
+
+Buffer pseudo_header(Ipv4 from, Ipv4 to, uint8_t protocol, size_t length) {
+  return Writer().u32(from.value).u32(to.value).u16(protocol).u16(length).take();
+}
+
 Writer ethernet_header(Mac phone, EtherType type) {
   Writer frame;
   frame.put(phone.bytes).put(kGatewayMac.bytes).u16(static_cast<uint16_t>(type));
@@ -23,15 +34,10 @@ Writer ethernet_header(Mac phone, EtherType type) {
 
 Buffer udp_frame(Mac phone, Ipv4 from, uint16_t from_port, Ipv4 to, uint16_t to_port, Bytes payload) {
   const size_t length = 8 + payload.size();
-  Writer ip;
-  ip.u8(0x45).u8(0).u16(20 + length).u32(0).u8(64).u8(kUdp).u16(0).u32(from.value).u32(to.value);
-  ip.patch(10, checksum({ip.bytes()}), 2);
-
-  Writer pseudo_header;
-  pseudo_header.u32(from.value).u32(to.value).u16(kUdp).u16(length);
+  const Writer ip = ipv4_header(from, to, kUdp, length);
   Writer udp;
   udp.u16(from_port).u16(to_port).u16(length);
-  const uint16_t sum = checksum({pseudo_header.bytes(), udp.bytes(), payload});
+  const uint16_t sum = checksum({pseudo_header(from, to, kUdp, length), udp.bytes(), payload});
   udp.u16(sum == 0 ? 0xffff : sum);
   return ethernet_header(phone, EtherType::ipv4).put(ip.bytes()).put(udp.bytes()).put(payload).take();
 }

@@ -17,6 +17,9 @@ inline constexpr Ipv6 kAllNodes{{0xff, 0x02, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0,
 // RFC 1071. Data that includes its own checksum gives zero. Only the last part may have an odd length.
 uint16_t checksum(std::initializer_list<Bytes> parts);
 uint16_t icmpv6_checksum(const Ipv6& from, const Ipv6& to, Bytes message);
+// `length` is that of what follows the header. The second is for the checksum of TCP or UDP.
+Writer ipv4_header(Ipv4 from, Ipv4 to, uint8_t protocol, size_t length);
+Buffer pseudo_header(Ipv4 from, Ipv4 to, uint8_t protocol, size_t length);
 
 // These make frames from the gateway. Each goes to one phone's MAC address, whatever its IP destination,
 // because Wi-Fi retries only unicast frames.

@@ -66,10 +66,12 @@ INLINE __u32 fingerprint_of_answer(__sk_buff* frame, const Packet& answer) {
 }
 
 // Null if the map is full.
-INLINE FlowSet* find_or_add(void* sets, __u32 owner) {
-  if (FlowSet* set = lookup<FlowSet>(sets, &owner)) return set;
+template <typename Set = FlowSet>
+INLINE Set* find_or_add(void* sets, __u32 owner) {
+  static_assert(sizeof(Set) <= sizeof tables.no_flows);
+  if (Set* set = lookup<Set>(sets, &owner)) return set;
   helper<BPF_FUNC_map_update_elem>(sets, &owner, &tables.no_flows, __u64{BPF_NOEXIST});
-  return lookup<FlowSet>(sets, &owner);
+  return lookup<Set>(sets, &owner);
 }
 
 // A set counts in seconds, and this clock is the cheaper.

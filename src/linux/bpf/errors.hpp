@@ -79,7 +79,8 @@ INLINE int send_error(__sk_buff* frame, Packet& packet, const Outcome& outcome) 
   if (!widen(frame) || !load(frame, ETH_HLEN, icmp.quote)) return drop(no_error_sent);
   icmp.kind = swapped(error_for(outcome.snag, packet.v6));
   icmp.checksum = 0;
-  icmp.mtu = swapped(outcome.mtu);
+  icmp.mtu = swapped(packet.v6 && outcome.snag == Snag::too_long && outcome.mtu < IPV6_MIN_MTU ? IPV6_MIN_MTU
+                                                                                               : outcome.mtu);
   const __u64 subnet = tables.pool6 + kGateway;
   const Address gateway{{swapped<__u32>(subnet >> 32), swapped<__u32>(subnet), 0,
                          swapped(packet.v6 ? 1 : tables.pool + kGateway)}};

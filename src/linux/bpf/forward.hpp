@@ -75,7 +75,7 @@ INLINE Outcome forward(__sk_buff* frame, Packet& packet, __u8 ttl) {
   } else if (!packet.wrapping.has(kExit)) {
     return {.snag = Snag::needs_hub};
   }
-  const bool wraps = packet.wrapping.word != 0;
+  bool wraps = packet.wrapping.word != 0;
   if (wraps ? leaves_here(packet) : match == Match::none) return leave_here(frame, packet);
   if (packet.wrapping.has(kExit)) hop = hop_to_router(packet.wrapping.router());
   if (hop.interface == 0) return {drop(no_route)};
@@ -84,7 +84,13 @@ INLINE Outcome forward(__sk_buff* frame, Packet& packet, __u8 ttl) {
   const __u32 length = bare_length(frame, packet) + added;
   if (length > IPV6_MIN_MTU) {
     const __u32 mtu = mtu_of(frame, hop.interface);
-    if (length > mtu) return mtu != 0 ? Outcome{0, Snag::too_long, mtu - added} : Outcome{drop(no_route)};
+    if (mtu == 0) return {drop(no_route)};
+    if (length > mtu) {
+      // IPv6 lets no link refuse so short a packet. It has no NAT, so the default routes will do.
+      const bool goes_bare = kEntrance == Entrance::hub && packet.v6 && length - added <= IPV6_MIN_MTU;
+      if (!goes_bare || !unwrap(frame, packet)) return {0, Snag::too_long, mtu - added};
+      wraps = false;
+    }
   }
   if (kEntrance != Entrance::mesh && wraps && !wrap(frame, packet)) return {drop(not_routable)};
   if (!store(frame, 0, hop.macs)) return {drop(not_routable)};

@@ -23,8 +23,9 @@ MAP(networks, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kNetworks, PrefixKey, Re
 MAP(bans, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kBans, __u64, __u8);
 // To places in Tables::hops and Tables::outlets.
 MAP(places, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kHops, HopKey, __u8);
-// By owner_of(). The daemon gives the second its size on a border.
+// By owner_of(). The daemon gives the last its size on a border.
 MAP(hosted_flows, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kPhones, __u32, FlowSet);
+MAP(tcp_ends, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kPhones, __u32, AllTcpEnds);
 MAP(let_out_flows, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, 1, __u32, FlowSet);
 // Of Alerts. One that finds no room is raised again soon.
 struct AlertsMap {

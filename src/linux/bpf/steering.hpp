@@ -13,13 +13,28 @@ INLINE bool leaves_here(const Packet& packet) {
   return packet.wrapping.has(kExit) && packet.wrapping.router() == tables.outbound % kExit;
 }
 
+// For os::Prodder.
+INLINE void note_ends(__sk_buff* frame, const Packet& packet, __u32 owner, const FlowSet& set,
+                      const FlowSet::Entry* entry) {
+  AllTcpEnds* all = entry != nullptr ? find_or_add<AllTcpEnds>(&tcp_ends, owner) : nullptr;
+  if (all == nullptr) return;
+  const TcpEnds ends{swapped(packet.destination.words[3]), packet.ports(frame)};
+  __u64 index = entry - set.rows[0];
+  asm volatile("" : "+r"(index));  // so that the verifier sees the very value checked that is used
+  if (index < sizeof *all / sizeof ends) all->of_entry[index] = ends;
+}
+
 // With no room for a set, the flow is not recorded.
 INLINE Course course_of(__sk_buff* frame, const Packet& packet, __u32 owner, __u32& fingerprint) {
   const FlowOfPacket flow = flow_of(frame, packet, owner);
   fingerprint = flow.fingerprint;
   FlowSet* set = find_or_add(&hosted_flows, owner);
   if (set == nullptr) return tables.no_flows.steer(0, fingerprint, Role::query, tables.steering);
-  return set->steer(flow_clock(), fingerprint, flow.role, tables.steering);
+  const __u64 now = flow_clock();
+  const Course course = set->steer(now, fingerprint, flow.role, tables.steering);
+  if (fingerprint % kFlowKinds == (kFlowIsTcp | kFlowIsV4) && packet.payload != 0)
+    note_ends(frame, packet, owner, *set, set->find(FlowSet::beat_of(now), fingerprint));
+  return course;
 }
 
 // For a phone's packet as it arrives. All but the usual cases are left to hub_out.

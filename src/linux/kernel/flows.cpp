@@ -3,6 +3,7 @@
 #include <bpf/bpf.h>
 
 #include "admin/management.hpp"
+#include "linux/kernel/tracked_flows.hpp"
 
 #include "linux/kernel/put_entry.hpp"
 
@@ -38,6 +39,20 @@ void KernelFlows::add_last_flows() {
   }
 }
 
+// Without them, only a flow whose router has lost it too is harmed.
+void KernelFlows::let_out_tracked_flows(const Pool& pool) {
+  std::map<Ipv4, bpf::FlowSet> sets;
+  try {
+    read_tracked_flows(pool, [&](Ipv4 phone, uint32_t fingerprint) {
+      if (sets.size() < bpf::kPhonesLetOut)
+        sets[phone].let_out(flow_clock(), fingerprint, bpf::Role::middle, false);
+    });
+  } catch (const std::system_error& error) {
+    log("cannot list the open connections (is nf_conntrack_netlink missing?): {}", error.what());
+  }
+  for (const auto& [phone, set] : sets) write_set(FlowSide::let_out, phone, set);
+}
+
 void KernelFlows::choose_exits(const ExitChoice& choice) {
   const bpf::Steering wanted = bpf::steering_of(choice);
   bpf::Steering& steering = programs_.tables().steering;
@@ -56,12 +71,20 @@ std::vector<Ipv4> KernelFlows::phones_with_flows(FlowSide side) {
 
 void KernelFlows::forget_flows(FlowSide side, Ipv4 address) {
   bpf_map_delete_elem(programs_.flows(side).get(), &address);
+  if (side == FlowSide::hosted) bpf_map_delete_elem(programs_.tcp_ends().get(), &address);
 }
 
 bpf::FlowSet KernelFlows::read_set(FlowSide side, Ipv4 address) {
   bpf::FlowSet set{};
   bpf_map_lookup_elem(programs_.flows(side).get(), &address, &set);
   return set;
+}
+
+void KernelFlows::write_set(Ipv4 address, const bpf::FlowSet& set) {
+  write_set(FlowSide::hosted, address, set);
+  for (const Flow& flow : list(set)) {
+    if (flow.state == Flow::State::ended && flow.tcp()) prodder_.prod(address, flow.fingerprint);
+  }
 }
 
 // If the map is full, the phone's flows are not recorded, as when the programs find it so.

@@ -2,7 +2,7 @@
 
 #include "linux/bpf/flow_store.hpp"
 #include "linux/kernel/last_flows.hpp"
-#include "linux/kernel/programs.hpp"
+#include "linux/kernel/prodder.hpp"
 
 namespace tidemesh::os {
 
@@ -12,6 +12,8 @@ class KernelFlows : public bpf::FlowStore {
   void choose_exits(const ExitChoice& choice) final;
   std::vector<Ipv4> phones_with_flows(FlowSide side) final;
   void forget_flows(FlowSide side, Ipv4 address) final;
+  // For a border as it starts.
+  void let_out_tracked_flows(const Pool& pool);
 
  protected:
   // After a graceful restart, it begins with the last daemon's hosted flows.
@@ -21,12 +23,13 @@ class KernelFlows : public bpf::FlowStore {
 
  private:
   bpf::FlowSet read_set(FlowSide side, Ipv4 address) final;
-  void write_set(Ipv4 address, const bpf::FlowSet& set) final { write_set(FlowSide::hosted, address, set); }
+  void write_set(Ipv4 address, const bpf::FlowSet& set) final;
   __u64 flow_clock() const final;
   void add_last_flows();
   void write_set(FlowSide side, Ipv4 address, const bpf::FlowSet& set);
 
   Programs& programs_;
+  Prodder prodder_{programs_};
   std::optional<LastFlows> last_;
   std::vector<Ipv4> last_hosted_;
 };

@@ -15,7 +15,9 @@ struct Kernel {
         restart_file(restart_path, netlink),
         next_hops(netlink, programs),
         routes(netlink, next_hops, pool),
-        forwarding({pool, netlink, programs, next_hops, routes, filters, restart_file}) {}
+        forwarding({pool, netlink, programs, next_hops, routes, filters, restart_file}) {
+    if (border) forwarding.let_out_tracked_flows(pool);
+  }
 
   const Pool pool;
   const std::string undo_path;

@@ -118,6 +118,7 @@ Programs::Programs(const Pool& pool, bool border) {
   bans_ = map("bans");
   alerts_ = map("alerts");
   hosted_flows_ = map("hosted_flows");
+  tcp_ends_ = map("tcp_ends");
   let_out_flows_ = map("let_out_flows");
   tables_ = share(tables_map_, sizeof(bpf::Tables));
   hosts_ = share(hosts_map_, hosts_bytes);

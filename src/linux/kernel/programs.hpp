@@ -28,6 +28,7 @@ class Programs {
   const Fd& alerts() const { return alerts_; }
   // Of bpf::FlowSet, by Ipv4.
   const Fd& flows(FlowSide side) const { return side == FlowSide::hosted ? hosted_flows_ : let_out_flows_; }
+  const Fd& tcp_ends() const { return tcp_ends_; }
   const Fd& delivery_filter() const { return copy_delivered_.fd; }
   const Fd& report_filter() const { return copy_report_.fd; }
   // Makes room for more of hostapd's reports, and says whether the filter has dropped any.
@@ -76,6 +77,7 @@ class Programs {
   Fd bans_;
   Fd alerts_;
   Fd hosted_flows_;
+  Fd tcp_ends_;
   Fd let_out_flows_;
   std::shared_ptr<void> tables_;
   std::shared_ptr<void> hosts_;

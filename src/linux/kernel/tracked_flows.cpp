@@ -1,0 +1,55 @@
+#include "linux/kernel/tracked_flows.hpp"
+
+#include <linux/netfilter/nf_conntrack_tcp.h>
+#include <linux/netfilter/nfnetlink.h>
+#include <linux/netfilter/nfnetlink_conntrack.h>
+#include <netinet/in.h>
+
+#include "linux/bpf/flows.hpp"
+#include "linux/kernel/netlink.hpp"
+#include "linux/kernel/sysctls.hpp"
+
+namespace tidemesh::os {
+namespace {
+
+// The kernel tells only how many seconds an entry has left. It starts from five minutes while data are
+// unacknowledged, and otherwise from `full`, which is days.
+bool is_live_tcp(const Attributes& entry, int64_t full) {
+  constexpr int64_t kWhileUnacknowledged = 300;
+  const auto state =
+      entry.nested(CTA_PROTOINFO).nested(CTA_PROTOINFO_TCP).get<uint8_t>(CTA_PROTOINFO_TCP_STATE);
+  const int64_t left = Reader(entry.bytes(CTA_TIMEOUT)).u32();
+  return state != TCP_CONNTRACK_TIME_WAIT && state != TCP_CONNTRACK_CLOSE &&
+         (left <= kWhileUnacknowledged || full - left <= bpf::FlowSet::kTcpLife);
+}
+
+}  // namespace
+
+void read_tracked_flows(const Pool& pool, const std::function<void(Ipv4 phone, uint32_t fingerprint)>& each) {
+  constexpr uint16_t kDns = 53;
+  // Without it, nothing has been tracked since the machine started.
+  const std::string timeout = "netfilter/nf_conntrack_tcp_timeout_established";
+  if (!Sysctls::exists(timeout)) return;
+  const int64_t full = std::stoll(Sysctls().read(timeout));
+  const auto on_entry = [&](const nfgenmsg& header, const Attributes& entry) {
+    const Attributes ends = entry.nested(CTA_TUPLE_ORIG).nested(CTA_TUPLE_IP);
+    const Attributes transport = entry.nested(CTA_TUPLE_ORIG).nested(CTA_TUPLE_PROTO);
+    const auto number = [&](uint16_t type) { return Reader(transport.bytes(type)).u16(); };
+    const bool v6 = header.nfgen_family == AF_INET6;
+    Reader source(ends.bytes(v6 ? CTA_IP_V6_SRC : CTA_IP_V4_SRC));
+    Reader peer(ends.bytes(v6 ? CTA_IP_V6_DST : CTA_IP_V4_DST));
+    if (v6 && !pool.ipv6) return;
+    const std::optional<Ipv4> phone = v6 ? pool.address_of({source.array<16>()}) : Ipv4{source.u32()};
+    const auto protocol = transport.get<uint8_t>(CTA_PROTO_NUM);
+    const uint16_t far_port = number(CTA_PROTO_DST_PORT);
+    if (!phone || !pool.leasable(*phone)) return;
+    if (protocol == IPPROTO_TCP ? !is_live_tcp(entry, full) : far_port == kDns) return;
+    const uint32_t own_port =
+        number(CTA_PROTO_SRC_PORT) | number(v6 ? CTA_PROTO_ICMPV6_ID : CTA_PROTO_ICMP_ID);
+    if (v6) peer.take(12);
+    each(*phone, bpf::fingerprint_of(v6, protocol, peer.u32(), own_port << 16 | far_port));
+  };
+  Netlink(0, NETLINK_NETFILTER).dump<nfgenmsg>(NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_GET, on_entry);
+}
+
+}  // namespace tidemesh::os
