@@ -51,7 +51,7 @@ pkg_check_modules(CORE REQUIRED nettle libb2 zlib)
 # The protocol core: no I/O, clock, threads or globals.
 file(GLOB CORE_SOURCES CONFIGURE_DEPENDS
   src/base/*.cpp src/store/*.cpp src/babel/*.cpp src/mesh/*.cpp src/table/*.cpp src/leasing/*.cpp src/roaming/*.cpp
-  src/exits/*.cpp
+  src/exits/*.cpp src/records/*.cpp
   src/access/*.cpp src/admin/*.cpp src/core/*.cpp src/ownership/*.cpp src/router/*.cpp)
 add_library(tidemesh_core STATIC ${CORE_SOURCES})
 target_include_directories(tidemesh_core PUBLIC src ${CORE_INCLUDE_DIRS})

@@ -41,7 +41,7 @@ if(TIDEMESH_DAEMON)
   target_link_libraries(bench_forwarding PRIVATE tidemesh_shell)
 endif()
 
-foreach(bench babel_links detour)
+foreach(bench babel_links detour records)
   add_executable(bench_${bench} ${BY_NAME} bench/${bench}.cpp)
   target_include_directories(bench_${bench} PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
   target_link_libraries(bench_${bench} PRIVATE tidemesh_core GTest::gtest)

@@ -19,21 +19,28 @@ Admin::Admin(Context& context, babel::Speaker& speaker, mesh::Mesh& mesh, mesh::
              [this](const Tracer::Probe& probe) {
                return probe.leg == Leg::out ? step_out(probe.wrapped_for) : step_to_phone(probe.address);
              }),
-      notices(context, channels_, [this] { switchover.on_notices(); }),
+      records(context),
+      replicator(context, mesh, channels_, records),
       border(context, speaker, standings, known_borders),
-      switchover(context, notices, [this] { return views.status(); }) {}
+      switchover(context, records, [this] { return views.status(); }) {}
+
+void Admin::poll() {
+  records.poll();
+  switchover.poll();
+  replicator.poll();
+}
 
 void Admin::on_neighbour_up(NeighbourId neighbour, RouterId id) {
   channels_.open(neighbour, id);
   acquaintances.on_neighbour_up(neighbour);
-  notices.on_neighbour_up(neighbour);
+  replicator.on_neighbour_up(neighbour);
 }
 
 void Admin::on_neighbour_down(NeighbourId neighbour) {
   const RouterId id = channels_.id_of(neighbour);
   channels_.close(neighbour);
   acquaintances.on_neighbour_down(id);
-  notices.on_neighbour_down(neighbour);
+  replicator.on_neighbour_down(neighbour);
   survey.echo.on_neighbour_down(neighbour);
 }
 
@@ -51,12 +58,12 @@ void Admin::on_parcel(NeighbourId from, Bytes message) {
   Reader in(message);
   const auto topic = static_cast<Topic>(in.u8());
   const bool taken = dispatch(acquaintances, from, topic, in) || dispatch(survey.echo, from, topic, in) ||
-                     dispatch(tracer, from, topic, in) || dispatch(notices, from, topic, in);
+                     dispatch(tracer, from, topic, in) || dispatch(replicator, from, topic, in);
   if (!taken) context_.count("unknown_messages");
 }
 
 void Admin::on_idle(NeighbourId neighbour) {
-  notices.on_idle(neighbour);
+  replicator.on_idle(neighbour);
   survey.echo.on_idle(neighbour);
 }
 

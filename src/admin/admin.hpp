@@ -2,6 +2,7 @@
 
 #include "admin/border.hpp"
 #include "admin/management.hpp"
+#include "admin/replicator.hpp"
 #include "admin/survey.hpp"
 #include "admin/switchover.hpp"
 #include "admin/tracer.hpp"
@@ -36,6 +37,7 @@ class Admin final : Channels::Listener {
   Admin(Context& context, babel::Speaker& speaker, mesh::Mesh& mesh, mesh::Standings& standings,
         mesh::Borders& known_borders);
 
+  void poll();
   void on_neighbour_up(NeighbourId neighbour, RouterId id);
   void on_neighbour_down(NeighbourId neighbour);
   void on_next_hop_changed(Anchor anchor);
@@ -70,7 +72,8 @@ class Admin final : Channels::Listener {
   Acquaintances acquaintances;
   Survey survey;
   Tracer tracer;
-  Notices notices;
+  records::RecordSet records;
+  Replicator replicator;
   Border border;
   Switchover switchover;
 };

@@ -29,10 +29,10 @@ void Channels::send(NeighbourId to, Buffer message) {
   if (channel.queue.size() == 1) transmit(to);
 }
 
-bool Channels::has_room(NeighbourId neighbour) const {
+bool Channels::has_room(NeighbourId neighbour, size_t bytes) const {
   size_t size = 0;
   for (const Buffer& message : channels_.at(neighbour).queue) size += message.size();
-  return size < kMaxMessage;
+  return size < bytes;
 }
 
 void Channels::transmit(NeighbourId to) {

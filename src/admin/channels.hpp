@@ -47,8 +47,8 @@ class Channels {
 
   void send(NeighbourId to, Buffer message);
   bool idle(NeighbourId neighbour) const { return channels_.at(neighbour).queue.empty(); }
-  // Less is queued than would fill a parcel.
-  bool has_room(NeighbourId neighbour) const;
+  // Fewer bytes than that are queued.
+  bool has_room(NeighbourId neighbour, size_t bytes = kMaxMessage) const;
   std::vector<NeighbourId> neighbours() const;
   RouterId id_of(NeighbourId neighbour) const { return channels_.at(neighbour).id; }
 

@@ -8,9 +8,9 @@
 namespace tidemesh::admin {
 namespace {
 
-constexpr std::string_view kKeyStart = "s";
-// It sorts before that, and so is sent first.
-constexpr std::string_view kTermsStart = "S";
+using records::Kind;
+using records::Record;
+
 // Hellos have room for one label, so the labels take turns.
 constexpr Duration kTurn = 1s;
 
@@ -19,24 +19,22 @@ uint32_t hash_of(const std::string& label) {
   return crc32(0, bytes.data(), bytes.size()) | 1;
 }
 
-std::string terms_key(const std::string& label) {
-  return fmt::format("{}{:08x}", kTermsStart, hash_of(label));
-}
+records::Name terms_of(const std::string& label) { return {Kind::switch_terms, hash_of(label)}; }
 
 }  // namespace
 
 void Switchover::order(const std::string& label) {
-  if (std::ranges::count(orders_, label, &Notices::Record::value) != 0) return;
+  if (std::ranges::count(orders_, label, &Record::value) != 0) return;
   if (orders_.size() >= kRemembered) {
-    const Notices::Record oldest = orders_.back();
-    notices_.post(oldest.key, "");
-    if (!notices_.starting_with(terms_key(oldest.value)).empty()) notices_.post(terms_key(oldest.value), "");
+    const Record oldest = orders_.back();
+    records_.post(oldest.name, "");
+    if (has_terms(oldest.value)) records_.post(terms_of(oldest.value), "");
   }
-  notices_.post(fmt::format("{}{:08x}", kKeyStart, hash_of(label)), label);
+  records_.post({Kind::switch_order, hash_of(label)}, label);
 }
 
 void Switchover::order(const Staged& change) {
-  notices_.post(terms_key(change.label), change.terms);
+  records_.post(terms_of(change.label), change.terms);
   order(change.label);
 }
 
@@ -47,9 +45,15 @@ void Switchover::set_staged(const Staged& change) {
   review();
 }
 
-void Switchover::on_notices() {
-  orders_ = notices_.starting_with(kKeyStart);
-  std::ranges::sort(orders_, std::greater(), &Notices::Record::stamp);
+bool Switchover::has_terms(const std::string& label) const {
+  const std::optional<Record> terms = records_.find(terms_of(label));
+  return terms && !terms->withdrawn();
+}
+
+void Switchover::on_record(const Record& record) {
+  if (record.expires()) return;
+  orders_ = records_.all_of(Kind::switch_order);
+  std::ranges::sort(orders_, std::greater(), &Record::version);
   review();
 }
 
@@ -57,7 +61,7 @@ void Switchover::poll() {
   if (!orders_.empty())
     context_.switch_ordered =
         hash_of(orders_[(context_.now - context_.started) / kTurn % orders_.size()].value);
-  // The rest of the district has switched, and can no longer pass notices to this part of it.
+  // The rest of the district has switched, and can no longer pass records to this part of it.
   const uint32_t heard = std::exchange(context_.switch_heard, 0);
   if (heard == 0 || staged_.label.empty()) return;
   if (heard == hash_of(staged_.label)) order(staged_.label);
@@ -71,22 +75,21 @@ void Switchover::poll() {
   if (overheard_) review();
 }
 
-std::optional<Notices::Record> Switchover::unlike_terms() const {
-  if (notices_.starting_with(terms_key(staged_.label)).empty()) return std::nullopt;
-  const Notices::Record latest =
-      std::ranges::max(notices_.starting_with(kTermsStart), {}, &Notices::Record::stamp);
+std::optional<Record> Switchover::unlike_terms() const {
+  if (!has_terms(staged_.label)) return std::nullopt;
+  const Record latest = std::ranges::max(records_.all_of(Kind::switch_terms), {}, &Record::version);
   return latest.value == staged_.terms ? std::nullopt : std::optional(latest);
 }
 
 bool Switchover::undone() const {
-  const std::optional<Notices::Record> latest = unlike_terms();
-  return latest && latest->key != terms_key(staged_.label);
+  const std::optional<Record> latest = unlike_terms();
+  return latest && latest->name != terms_of(staged_.label);
 }
 
 // A router that the switch has left apart has nothing to lose. Any other must fit the terms of the latest
 // switch, since that may have undone this one.
 bool Switchover::ordered() {
-  if (std::ranges::count(orders_, staged_.label, &Notices::Record::value) == 0) return false;
+  if (std::ranges::count(orders_, staged_.label, &Record::value) == 0) return false;
   if (overheard_ || !unlike_terms()) return true;
   context_.problem(
       "admin.unlike_change",

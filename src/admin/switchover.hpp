@@ -1,22 +1,22 @@
 #pragma once
 
-#include "admin/notices.hpp"
 #include "admin/rows.hpp"
 #include "core/views.hpp"
+#include "records/record_set.hpp"
 
 namespace tidemesh::admin {
 
 // Carries the orders for all routers to switch to a change that has been staged, and says when this one's
 // turn has come.
-class Switchover {
+class Switchover final : records::RecordSet::Watcher {
  public:
   // Time for the order to cross the district before any router stops passing it on.
   static constexpr Duration kDelay = 2s;
   // A router may be off for several switches, and must then follow the one that it was staged for.
   static constexpr size_t kRemembered = 8;
 
-  Switchover(Context& context, Notices& notices, std::function<StatusView()> status)
-      : context_(context), notices_(notices), status_(std::move(status)) {}
+  Switchover(Context& context, records::RecordSet& records, std::function<StatusView()> status)
+      : Watcher(records), context_(context), records_(records), status_(std::move(status)) {}
 
   // Does nothing if that order is known.
   void order(const std::string& label);
@@ -25,25 +25,26 @@ class Switchover {
   // The change that this router is ready for, or nothing.
   void set_staged(const Staged& change);
   const Staged& staged() const { return staged_; }
-  void on_notices();
   void poll();
   bool due() const { return due_; }
-  // The switch has failed. It is due again when the notices or what is staged change.
+  // The switch has failed. It is due again when the lasting records or what is staged change.
   void postpone() { due_ = false; }
 
  private:
+  void on_record(const records::Record& record) override;
+  bool has_terms(const std::string& label) const;
   void review();
   bool ordered();
   // Those of the latest switch, if the staged one was ordered with terms and does not fit these.
-  std::optional<Notices::Record> unlike_terms() const;
+  std::optional<records::Record> unlike_terms() const;
   // A later switch than the staged one has other terms.
   bool undone() const;
 
   Context& context_;
-  Notices& notices_;
+  records::RecordSet& records_;
   const std::function<StatusView()> status_;
   Staged staged_;
-  std::vector<Notices::Record> orders_;  // the latest first
+  std::vector<records::Record> orders_;  // the latest first
   Timer timer_;
   bool due_ = false;
   bool overheard_ = false;  // the order came in a Hello while this router was apart from the district

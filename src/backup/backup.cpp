@@ -4,10 +4,11 @@
 
 #include <fstream>
 
-#include "admin/notices_file.hpp"
 #include "commands/router_file.hpp"
 #include "linux/io/process.hpp"
 #include "linux/io/text.hpp"
+#include "records/expiring_file.hpp"
+#include "records/notices_file.hpp"
 #include "store/log.hpp"
 
 namespace tidemesh::backup {
@@ -135,14 +136,19 @@ void Backup::take(const fs::path& folder) {
     }
   };
   take_file("identity", kLargestOther, [](Bytes file) { return !macs_in(file).empty(); });
-  take_file("leases", kLargestLeases, [&](Bytes file) {
-    const store::Contents contents = store::read(file);
-    if (contents.newer_format) throw std::invalid_argument("a later release of tidemesh made this backup");
-    if (contents.damaged_bytes > 0)
-      damage.push_back(fmt::format("{} bytes of leases are lost", contents.damaged_bytes));
-    return true;
-  });
-  take_file("notices", kLargestOther, [](Bytes file) { return admin::read_notices_file(file).has_value(); });
+  const auto take_log = [&](const std::string& name, size_t limit) {
+    take_file(name, limit, [&](Bytes file) {
+      const store::Contents contents = store::read(file);
+      if (contents.newer_format) throw std::invalid_argument("a later release of tidemesh made this backup");
+      if (contents.damaged_bytes > 0)
+        damage.push_back(fmt::format("{} bytes of {} are lost", contents.damaged_bytes, name));
+      return true;
+    });
+  };
+  take_log("leases", kLargestLeases);
+  take_log("expiring", records::ExpiringFile::kLargest);
+  take_file("notices", records::kLargestNoticesFile,
+            [](Bytes file) { return records::read_notices_file(file).has_value(); });
   for (const char* name : {"routers", "neighbours"})
     take_file(name, kLargestOther, [](Bytes file) { return shell::RouterFile::parse(file).has_value(); });
   if (!fs::is_directory(fs::symlink_status(folder / "history"))) return;

@@ -58,8 +58,10 @@ enum class Topic : uint8_t {
   answer,
   probe,
   report,
-  notice_digest,
-  notices,
+  record_digest,
+  records,
+  record_pull,
+  record_wanted,
 };
 
 inline Writer message(Topic topic) {

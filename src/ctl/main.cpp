@@ -25,11 +25,12 @@ void print_event(const Json& line) {
 // Returns the exit status.
 int print_answer(const Options& options, const std::vector<Json>& lines) {
   const std::string command = options.request["command"];
-  const bool single =
-      command == "status" || command == "metrics" || command == "history" || command == "switch";
+  const bool single = command == "status" || command == "metrics" || command == "history" ||
+                      command == "switch" || command == "admit" || command == "unadmit" ||
+                      command == "captive";
   if (command == "topology") {
     fmt::print("{}\n", ctl::network_graph(lines).dump(options.json ? -1 : 2));
-  } else if (options.json) {
+  } else if (options.json || command == "captive") {
     fmt::print("{}\n", (single ? lines.at(0) : Json(lines)).dump());
   } else {
     fmt::print("{}", ctl::format_answer(command, lines));
@@ -94,6 +95,15 @@ void declare_commands(CLI::App& app, Json& request) {
   text(ban, "note", "Why, for the list of bans");
   text(app.add_subcommand("unban", "Lift a ban"), "what", "A MAC address")->required();
   app.add_subcommand("bans", "The phones that are banned");
+  CLI::App* admit = app.add_subcommand("admit", "Let a phone past the portal, in the whole district");
+  text(admit, "what", "An IP or MAC address")->required();
+  text(admit, "length", "For how long from now, such as 90m or 7d; the default is 24h");
+  text(app.add_subcommand("unadmit", "End a phone's admission now"), "what", "An IP or MAC address")
+      ->required();
+  app.add_subcommand("admissions", "The phones that are admitted, and for how long");
+  text(app.add_subcommand("captive", "Whether a phone must visit the portal, as the JSON of RFC 8908"),
+       "what", "An IP or MAC address")
+      ->required();
   CLI::App* history = app.add_subcommand("history", "The leases that this router heard of, at some time");
   text(history, "what", "An IP or MAC address")->required();
   text(history, "time", "Such as 2027-01-05T14:03:00Z; the default is now");

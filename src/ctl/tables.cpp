@@ -165,6 +165,8 @@ Row hop_row(const Json& line) {
 
 Row ban_row(const Json& line) { return {cell(line.at("phone")), cell(line.at("note"))}; }
 
+Row admission_row(const Json& line) { return {cell(line.at("phone")), span(line.at("remaining_s"))}; }
+
 std::string clock_of(const Json& line) {
   const std::map<std::string, std::string> words{
       {"synchronised", "synchronised with a time service"},
@@ -285,6 +287,7 @@ std::string format_list(const std::string& command, const std::vector<Json>& lin
         router_row}},
       {"trace", {{"HOP", "ROUTER", "COST", "WHAT IT DOES"}, hop_row}},
       {"bans", {{"PHONE", "NOTE"}, ban_row}},
+      {"admissions", {{"PHONE", "ENDS IN"}, admission_row}},
       {"conflicts", {{"KIND", "ADDRESS", "WINNER", "LOSER", "SETTLED", "AGE"}, conflict_row}}};
   if (!tables.contains(command)) return {};
   const Table& table = tables.at(command);

@@ -6,30 +6,37 @@
 #include <utility>
 
 #include "linux/bpf/tables.hpp"
+#include "records/bans.hpp"
 
 namespace tidemesh::shell {
 
-using admin::BanList;
+using records::RecordSet;
 
-static_assert(BanList::kMostBans <= bpf::kBans);
+constexpr size_t kMostBans = RecordSet::kMost[RecordSet::bans].records;
+static_assert(kMostBans <= bpf::kBans);
 
-void Bans::ban(admin::Notices& notices, Mac phone, const std::string& note) const {
+void Bans::ban(Mac phone, const std::string& note) {
   if (phone.multicast()) throw std::invalid_argument(to_string(phone) + " is a multicast address");
-  if (note.size() > BanList::kLongestNote)
-    throw std::invalid_argument(fmt::format("a note has at most {} bytes", BanList::kLongestNote));
-  if ((notes_.size() >= BanList::kMostPhones || notices.bans().full()) && !notes_.contains(phone))
+  if (note.size() > records::kLongestNote)
+    throw std::invalid_argument(fmt::format("a note has at most {} bytes", records::kLongestNote));
+  const bool full =
+      notes_.size() >= records::kMostBannedPhones || records_.count(RecordSet::bans) >= kMostBans;
+  if (full && !notes_.contains(phone))
     throw std::invalid_argument(
         fmt::format("{} phones are banned already, which is the most", notes_.size()));
-  notices.ban(phone, note);
+  records::ban(records_, phone, note);
+  poll();
 }
 
-void Bans::lift(admin::Notices& notices, Mac phone) const {
+void Bans::lift(Mac phone) {
   if (!notes_.contains(phone)) throw std::invalid_argument(to_string(phone) + " is not banned");
-  notices.unban(phone);
+  records::unban(records_, phone);
+  poll();
 }
 
-void Bans::on_notices(const admin::Notices& notices) {
-  const std::map<Mac, std::string> old = std::exchange(notes_, notices.bans().notes());
+void Bans::poll() {
+  if (std::exchange(revision_, records_.lasting_revision()) == records_.lasting_revision()) return;
+  const std::map<Mac, std::string> old = std::exchange(notes_, records::banned_phones(records_));
   for (const auto& [phone, note] : old) {
     if (!notes_.contains(phone)) enforce_(phone, false);
   }

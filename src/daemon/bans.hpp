@@ -1,6 +1,6 @@
 #pragma once
 
-#include "admin/notices.hpp"
+#include "records/record_set.hpp"
 
 namespace tidemesh::shell {
 
@@ -8,18 +8,23 @@ namespace tidemesh::shell {
 class Bans {
  public:
   // `enforce` hears of each change.
-  explicit Bans(std::function<void(Mac phone, bool banned)> enforce) : enforce_(std::move(enforce)) {}
+  Bans(records::RecordSet& records, std::function<void(Mac phone, bool banned)> enforce)
+      : records_(records), enforce_(std::move(enforce)) {
+    poll();
+  }
 
   // These throw std::invalid_argument, with the reason.
-  void ban(admin::Notices& notices, Mac phone, const std::string& note) const;
-  void lift(admin::Notices& notices, Mac phone) const;
+  void ban(Mac phone, const std::string& note);
+  void lift(Mac phone);
 
-  void on_notices(const admin::Notices& notices);
+  void poll();
   // Each with its note.
   const std::map<Mac, std::string>& all() const { return notes_; }
 
  private:
+  records::RecordSet& records_;
   const std::function<void(Mac, bool)> enforce_;
+  uint64_t revision_ = 0;
   std::map<Mac, std::string> notes_;
 };
 

@@ -28,6 +28,8 @@ constexpr auto kKeys = std::to_array<std::string_view>({"name",
                                                         "lease_s",
                                                         "dns",
                                                         "portal",
+                                                        "portal_page",
+                                                        "portal_prefixes",
                                                         "open_ports",
                                                         "open_prefixes",
                                                         "inbound_from",
@@ -191,6 +193,14 @@ void read_identity(const ConfigFile& file, Settings& settings) {
   }
 }
 
+bool has_scheme(const std::string& uri, std::string_view scheme) {
+  return strncasecmp(uri.c_str(), scheme.data(), scheme.size()) == 0;
+}
+
+bool is_web_address(const std::string& uri) {
+  return has_scheme(uri, "https://") || has_scheme(uri, "http://");
+}
+
 Settings read_settings(const ConfigFile& file) {
   Settings settings{.pool = read_pool(file)};
   read_authentication(file, settings);
@@ -209,10 +219,7 @@ Settings read_settings(const ConfigFile& file) {
   }
   if (const auto value = file.find("portal")) {
     settings.portal = value->text();
-    const auto has_scheme = [&](std::string_view scheme) {
-      return strncasecmp(settings.portal.c_str(), scheme.data(), scheme.size()) == 0;
-    };
-    const bool uri = (has_scheme("https://") || has_scheme("http://") || has_scheme("urn:")) &&
+    const bool uri = (is_web_address(settings.portal) || has_scheme(settings.portal, "urn:")) &&
                      settings.portal.find(' ') == std::string::npos;
     if (!uri || settings.portal.size() > 255)
       value->refuse(R"(must be a URI of at most 255 bytes, such as "https://portal.example/api")");
@@ -297,6 +304,27 @@ os::BorderPolicy read_border_policy(const ConfigFile& file) {
   return policy;
 }
 
+os::GardenPolicy read_garden_policy(const ConfigFile& file, const Settings& settings) {
+  os::GardenPolicy garden;
+  if (const auto value = file.find("portal_prefixes")) garden.prefixes = read_open_prefixes(*value);
+  const auto value = file.find("portal_page");
+  if (!value) return garden;
+  garden.page = value->text();
+  const bool plain = std::ranges::all_of(garden.page, [](char each) { return each > ' ' && each <= '~'; });
+  if (!is_web_address(garden.page) || !plain || garden.page.size() > os::GardenPolicy::kLongestPage)
+    value->refuse(
+        R"(must be a web address of at most 255 ASCII characters, such as "https://portal.example/")");
+  const bool listed = !garden.prefixes.empty();
+  for (const std::string& uri : {garden.page, settings.portal}) {
+    if (const std::optional<Prefix> address = os::address_in(uri)) {
+      garden.prefixes.push_back(*address);
+    } else if (is_web_address(uri) && !listed) {
+      value->refuse(fmt::format("phones could not reach {}; list its addresses in portal_prefixes", uri));
+    }
+  }
+  return garden;
+}
+
 std::string socket_path_in(const Value& value, size_t longest) {
   std::string path = value.path();
   if (path.ends_with('/')) value.refuse("must name a socket, and not a folder");
@@ -362,6 +390,8 @@ Config read_config(const std::string& path, const std::string& original) {
   config.border = read_border_policy(file);
   config.settings.translates = config.border.nat;
   config.border.open_ports = config.open_ports;
+  config.garden = read_garden_policy(file, config.settings);
+  std::ranges::copy(config.garden.prefixes, std::back_inserter(config.border.open_prefixes));
   if (const auto value = file.find("forwarding"); value && value->one_of({"bpf", "netlink"}) == 1)
     value->refuse("the \"netlink\" back end was removed in 0.5; delete this line");
   if (const auto value = file.find("hostapd")) {

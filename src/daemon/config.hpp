@@ -3,6 +3,7 @@
 #include <stdexcept>
 
 #include "core/settings.hpp"
+#include "linux/garden_policy.hpp"
 #include "linux/kernel/interfaces.hpp"
 #include "linux/uplink.hpp"
 
@@ -22,6 +23,7 @@ struct Config {
   uint32_t checksum = 0;  // of the file and the keys, as they were read
   std::vector<uint16_t> open_ports;
   os::BorderPolicy border;
+  os::GardenPolicy garden;
   std::optional<std::vector<std::string>> hostapd;
   os::UplinkCheck uplink_check;
   std::string state_dir = "/var/lib/tidemesh";

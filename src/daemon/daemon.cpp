@@ -11,6 +11,7 @@
 
 #include "daemon/run_files.hpp"
 #include "linux/io/nft.hpp"
+#include "records/notices_file.hpp"
 
 namespace tidemesh::shell {
 namespace {
@@ -113,6 +114,7 @@ void Daemon::make_router(Buffer leases) {
   hardware_ = identity_.hardware();
   commands_.emplace(config_, hold_, *router_, loop_, disk_,
                     [this](Mac phone, bool banned) { enforce_ban(phone, banned); });
+  garden_.emplace(kernel_, router_->admin(os::now()));
   router_->admin(os::now()).installation.access_up = [this] { return access_up_ == true; };
   control_->serve({&*router_, &*commands_, [this] { return status(); }});
   interfaces_.set_outbound(admin::outbound_addresses(config_.settings.pool, hardware_));
@@ -138,6 +140,7 @@ void Daemon::follow_identity(Time now) {
 void Daemon::settle_files() {
   for (const Time end = os::now() + kLongestSettling; os::now() < end;) {
     router_->save_all(os::now());
+    commands_->save_all();
     poll();
     const bool leases_settled = store_.settle();
     if (disk_.settle() && leases_settled) return;
@@ -149,15 +152,17 @@ void Daemon::replace_router() {
   settle_files();
   // A late disk may yet take the files' place while the rest waits for the disk.
   Buffer leases = store_.read();
-  const Buffer notices = std::as_const(*router_).admin().notices.save();
+  const Buffer notices = records::notices_file(std::as_const(*router_).admin().records);
   control_.reset();
   commands_.reset();
+  garden_.reset();
   router_->vacate();
   disk_.finish();
   control_.emplace(loop_, config_, identity_.hardware());
   make_router(std::move(leases));
   interfaces_.look_again();
-  router_->admin(os::now()).notices.load(notices);
+  records::load_notices_file(router_->admin(os::now()).records, notices);
+  garden_->configure(config_.garden);
   os::log("started again as router {}", to_string(router_->status().id));
   for (InterfaceId interface = 0; interface < config_.interfaces.mesh.size(); ++interface) {
     if (const auto& link = kernel_.next_hops.link(interface))
@@ -216,6 +221,7 @@ Time Daemon::poll() {
   if (uplink_) due = std::min(due, uplink_->poll(now));
   due = std::min(due, access_points_.poll(now));
   due = std::min(due, router_->poll(os::now()));
+  garden_->poll();
   kernel_.netlink.flush();
   replayer_.poll(now);
   supervisor_.poll(now);
@@ -329,6 +335,7 @@ void Daemon::take_config(Config fresh) {
 void Daemon::apply_config() {
   if (uplink_) uplink_->configure(config_.settings, config_.border, config_.uplink_check);
   interfaces_.set_networks(os::networks_behind_border(config_.settings, config_.border.open_prefixes));
+  garden_->configure(config_.garden);
   kernel_.programs.tables().isolate_phones = config_.isolate_phones ? 1 : 0;
   const std::span ports(kernel_.programs.tables().open_ports);
   std::fill(std::ranges::copy(config_.open_ports, ports.begin()).out, ports.end(), 0);

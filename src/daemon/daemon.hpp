@@ -6,6 +6,7 @@
 #include "daemon/supervisor.hpp"
 #include "linux/access_points.hpp"
 #include "linux/access_socket.hpp"
+#include "linux/garden.hpp"
 #include "linux/guesses.hpp"
 #include "linux/kernel/alerts.hpp"
 #include "linux/mesh_socket.hpp"
@@ -94,6 +95,7 @@ class Daemon final : Host, os::Interfaces::Listener {
   // These and the control socket are made anew when the identity changes, and are never empty otherwise.
   std::optional<Router> router_;
   std::optional<OperatorCommands> commands_;
+  std::optional<os::Garden> garden_;
   uint32_t hardware_ = 0;  // of the router
   Time replace_at_ = kNever;
 };

@@ -78,6 +78,8 @@ std::string format_metrics(const Json& status, const Json& neighbours) {
       out.sample(1, {{"family", family}, {"border", exit["id"]}});
   }
   out.gauge("bans", "MAC addresses that are banned.", status["bans"]);
+  out.gauge("admissions", "Records of admissions, with ended ones that are still kept.",
+            status["admissions"]);
   out.gauge("phones", "Phones hosted here.", status["phones"]);
   out.gauge("conflicts", "Conflicts not yet settled.", status["conflicts"]);
   out.gauge("logs_behind", "Logs that a neighbour has more of.", status["behind"]);

@@ -9,11 +9,8 @@ namespace {
 
 // With its links, a router takes several lines.
 constexpr size_t kPageRouters = 16;
-constexpr size_t kLargestNotices = 4 << 20;
 // tidemeshctl waits 15 s for an answer, which may include a survey.
 constexpr Duration kSavedWithin = 8s;
-
-std::string notices_path(const Config& config) { return config.state_dir + "/notices"; }
 
 Mac mac_in(const Json& request) {
   const std::string what = request.value("what", "");
@@ -40,7 +37,10 @@ OperatorCommands::OperatorCommands(const Config& config, const Hold& hold, Route
       id_(router.status().id),
       roster_(disk, config.state_dir, std::as_const(router).admin()),
       past_neighbours_(disk, config.state_dir + "/neighbours", admin().acquaintances),
-      bans_(std::move(enforce_ban)) {
+      record_files_(disk, config.state_dir, admin().records),
+      bans_(admin().records, std::move(enforce_ban)),
+      admissions_(router, record_files_, config.garden.page,
+                  [this](const std::string& what) { return find(what); }) {
   admin::Admin::Installation& installation = admin().installation;
   installation.version = TIDEMESH_VERSION;
   installation.has_uplink = !config.interfaces.uplink.empty();
@@ -51,9 +51,6 @@ OperatorCommands::OperatorCommands(const Config& config, const Hold& hold, Route
   installation.on_met = [](const admin::Acquaintances::Entry& met) {
     os::log("neighbour {} is {}", to_string(met.id), met.name);
   };
-  load_notices(disk.read(notices_path(config), kLargestNotices));
-  notices_seen_ = admin().notices.revision();
-  bans_.on_notices(admin().notices);
   // The disk may have been too full for the order itself, and routers that missed it are still to follow.
   if (const std::vector<std::string> spent = spent_labels(config.state_dir); !spent.empty())
     admin().switchover.order(spent.back());
@@ -79,27 +76,13 @@ Time OperatorCommands::poll() {
   past_neighbours_.poll(os::now());
   if (std::exchange(turned_away_, state.border.turned_away()) != state.border.turned_away())
     os::log_line(turned_away_ ? too_many_borders() : "this border is no longer turned away");
-  save_notices();
+  record_files_.poll();
+  bans_.poll();
   return history_ ? history_->poll(os::now()) : kNever;
 }
 
-void OperatorCommands::load_notices(Bytes file) {
-  if (!admin().notices.load(file))
-    os::log("{} is damaged, so the bans must come from the neighbours", notices_path(config_));
-}
-
-void OperatorCommands::save_notices() {
-  const std::optional<Buffer> found = disk_.found(notices_path(config_));
-  if (found) load_notices(*found);
-  const admin::Admin& state = std::as_const(router_).admin();
-  if (std::exchange(notices_seen_, state.notices.revision()) == state.notices.revision() && !found) return;
-  bans_.on_notices(state.notices);
-  notices_saved_ = disk_.save(notices_path(config_), state.notices.save());
-}
-
 Reply OperatorCommands::once_saved(Answer answer) {
-  save_notices();
-  return once_saved(std::move(answer), notices_saved_);
+  return once_saved(std::move(answer), record_files_.save_lasting());
 }
 
 Reply OperatorCommands::once_saved(Answer answer, os::Disk::Receipt saved) {
@@ -145,6 +128,7 @@ void OperatorCommands::add_to_status(Json& status) {
   status["state_dir"] = std::filesystem::absolute(config_.state_dir);
   status["settings_checksum"] = config_.checksum;
   status["bans"] = bans_.all().size();
+  status["admissions"] = state.records.count(records::RecordSet::admissions);
   status["known_routers"] = roster_.known().size();
   status["history_error"] = history_ ? Json(history_->error()) : Json();
 }
@@ -163,15 +147,15 @@ std::optional<Reply> OperatorCommands::on_request(const std::string& command, co
   if (command == "switch") return switch_all(request);
   if (command == "bans") return Reply{list_bans()};
   if (command == "ban") return ban(request);
-  if (command != "unban") return std::nullopt;
-  bans_.lift(admin().notices, mac_in(request));
+  if (command != "unban") return admissions_.on_request(command, request);
+  bans_.lift(mac_in(request));
   return once_saved(once(std::string(kEnd)));
 }
 
 Reply OperatorCommands::ban(const Json& request) {
   const Mac phone = mac_in(request);
   const bool already = banned(phone);
-  bans_.ban(admin().notices, phone, request.value("note", ""));
+  bans_.ban(phone, request.value("note", ""));
   return once_saved(already ? one_object({{"already", true}}) : once(std::string(kEnd)));
 }
 
@@ -286,7 +270,7 @@ Reply OperatorCommands::history(const Json& request) {
 Reply OperatorCommands::switch_all(const Json& request) {
   return order_switch(request, router_, roster_, [this] {
     poll();
-    return notices_saved_;
+    return record_files_.save_lasting();
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "commands/admission_commands.hpp"
 #include "commands/history_command.hpp"
 #include "commands/past_neighbours.hpp"
 #include "commands/replies.hpp"
@@ -26,6 +27,8 @@ class OperatorCommands {
   Reply with_exits(const std::vector<LeaseView>& leases, std::function<Answer(std::vector<Json>)> answer);
   void on_event(const Event& event);
   Time poll();
+  // Before a stop. It waits for the disk.
+  void save_all() { record_files_.save_all(); }
 
   // For an IPv4 address, IPv6 address or MAC address.
   std::vector<LeaseView> find(const std::string& what) const;
@@ -37,7 +40,8 @@ class OperatorCommands {
  private:
   admin::Admin& admin() { return router_.admin(os::now()); }
   std::optional<Ipv4> address_in(const std::string& what) const;
-  // Holds the answer back until the notices, as they are now, are synced. If that fails, it says so instead.
+  // Holds the answer back until the lasting records, as they are now, are synced. If that fails, it says so
+  // instead.
   Reply once_saved(Answer answer);
   Reply once_saved(Answer answer, os::Disk::Receipt saved);
   Reply surveyed(bool links, std::function<Answer()> make);
@@ -48,8 +52,6 @@ class OperatorCommands {
   Reply ban(const Json& request);
   Answer list_bans() const;
   Reply history(const Json& request);
-  void load_notices(Bytes file);
-  void save_notices();
   Reply switch_all(const Json& request);
 
   const Config& config_;
@@ -59,11 +61,11 @@ class OperatorCommands {
   const RouterId id_;
   Roster roster_;
   PastNeighbours past_neighbours_;
+  RecordFiles record_files_;
   Bans bans_;
+  AdmissionCommands admissions_;
   std::optional<History> history_;
   bool turned_away_ = false;  // as a border, when last logged
-  uint64_t notices_seen_ = 0;
-  os::Disk::Receipt notices_saved_ = [] { return true; };
 };
 
 }  // namespace tidemesh::shell

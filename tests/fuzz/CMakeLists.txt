@@ -18,7 +18,7 @@ set(corpus ${PROJECT_BINARY_DIR}/corpus)
 add_test(NAME fuzz.seeds COMMAND fuzz_seeds ${corpus})
 set_tests_properties(fuzz.seeds PROPERTIES LABELS fuzz FIXTURES_SETUP corpus)
 
-foreach(name access history mesh store uplink_echo)
+foreach(name access history mesh records store uplink_echo)
   add_executable(fuzz_${name} ${name}.cpp)
   target_link_libraries(fuzz_${name} PRIVATE fuzz_support)
   target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)

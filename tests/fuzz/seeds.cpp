@@ -6,7 +6,11 @@
 
 #include "admin/uplink_echo.hpp"
 #include "fuzz/recording.hpp"
+#include "records/admissions.hpp"
+#include "records/bans.hpp"
+#include "records/notices_file.hpp"
 #include "store/log.hpp"
+#include "support/lone_set.hpp"
 #include "support/phone_frames.hpp"
 
 namespace tidemesh::fuzz {
@@ -73,6 +77,22 @@ Seeds store_seeds() {
   return {Writer().u8(0).put(file).take(), entries.take()};
 }
 
+Seeds records_seeds() {
+  test::LoneSet router;
+  for (const int number : {1, 2}) {
+    records::ban(router.set, test::visitor(number), "note");
+    admit(router.set, test::visitor(number), 1h);
+  }
+  unban(router.set, test::visitor(1));
+  Writer packed;
+  records::Preceding preceding;
+  for (const records::Record& record : router.all()) pack(packed, preceding, record);
+  const auto step = [](uint8_t choice, Bytes bytes) {
+    return Writer().u8(choice).u8(bytes.size()).put(bytes).take();
+  };
+  return {step(0, packed.bytes()), step(2, notices_file(router.set))};
+}
+
 void save(const std::filesystem::path& folder, const Seeds& seeds) {
   std::filesystem::create_directories(folder);
   for (size_t i = 0; i < seeds.size(); ++i) {
@@ -92,6 +112,7 @@ int main(int argc, char** argv) try {
   const std::filesystem::path folder = argv[1];
   save(folder / "access", access_seeds());
   save(folder / "mesh", mesh_seeds());
+  save(folder / "records", records_seeds());
   save(folder / "store", store_seeds());
   save(folder / "uplink_echo", {tidemesh::admin::encode(tidemesh::admin::UplinkPing{})});
 } catch (const std::exception& error) {

@@ -5,6 +5,7 @@
 
 #include "admin/admin.hpp"
 #include "babel/wire.hpp"
+#include "records/admissions.hpp"
 #include "support/phone_frames.hpp"
 
 namespace tidemesh::fuzz {
@@ -89,7 +90,8 @@ void Subject::order(const Step& step) {
   admin.survey.refresh(now_, true);
   admin.tracer.start(pool_.at(step.who));
   std::string value(step.bytes.begin(), step.bytes.end());
-  admin.notices.post("note", value.substr(0, admin::Notices::kLongestValue));
+  admin.records.post({records::Kind{step.who}}, value.substr(0, records::kLongestValue));
+  records::admit(admin.records, Mac::of(step.who), 1h);
 }
 
 void Subject::advance(Duration duration) {

@@ -24,7 +24,7 @@ class AdminNode final : babel::Speaker::Listener, mesh::Mesh::Listener {
 
   Time poll() {
     speaker.poll();
-    admin.switchover.poll();
+    admin.poll();
     context_.timers.run(context_.now);
     const Time due = mesh.poll();
     borders.poll();

@@ -2,6 +2,7 @@
 
 #include "linux/bpf/copies.hpp"
 #include "linux/bpf/forward.hpp"
+#include "linux/bpf/garden.hpp"
 #include "linux/bpf/stand_in.hpp"
 
 // The programs on the interfaces that phones are behind.
@@ -79,6 +80,7 @@ extern "C" SECTION("tc") int access_in(__sk_buff* frame) {
     return drop(not_for_phones);
   if (reports_hole_before_replay(frame, packet)) return drop(hole_before_replay);
   if (to_management(packet)) return drop(management);
+  if (meets_wall(frame, packet)) return turn_back(frame, packet);
   if (!is_for_router(packet)) return relay<Entrance::access>(frame, packet);
   // An interface that is not a bridge keeps its own MAC address, so the kernel took this frame for another
   // host's.

@@ -88,23 +88,25 @@ INLINE int send_error(__sk_buff* frame, Packet& packet, const Outcome& outcome) 
                 kIcmpHeader + quoted);
 }
 
+struct TcpHeader {
+  __u16 from;
+  __u16 to;
+  __u32 sequence;
+  __u32 acknowledged;
+  __u8 words;
+  __u8 flags;
+  __u16 window;
+  __u16 checksum;
+  __u16 urgent;
+};
+
 // As the far end would answer, had it lost the connection (RFC 9293 §3.10.7.1).
 INLINE int send_reset(__sk_buff* frame, const Packet& packet) {
-  struct Tcp {
-    __u16 from;
-    __u16 to;
-    __u32 sequence;
-    __u32 acknowledged;
-    __u8 words;
-    __u8 flags;
-    __u16 window;
-    __u16 checksum;
-    __u16 urgent;
-  } tcp;
+  TcpHeader tcp;
   if (!may_send_error(frame, packet) || !load(frame, packet.payload, tcp) ||
       (tcp.flags & (kAck | kReset)) != kAck || !widen(frame))
     return drop(no_error_sent);
-  tcp = Tcp{tcp.to, tcp.from, tcp.acknowledged, 0, sizeof tcp / 4 << 4, kReset};
+  tcp = TcpHeader{tcp.to, tcp.from, tcp.acknowledged, 0, sizeof tcp / 4 << 4, kReset};
   return answer(frame, packet, packet.destination, IPPROTO_TCP, tcp, tcp.checksum, sizeof tcp);
 }
 

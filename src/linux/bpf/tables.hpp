@@ -2,6 +2,7 @@
 
 #include "linux/bpf/arrivals.hpp"
 #include "linux/bpf/flows.hpp"
+#include "linux/bpf/garden_table.hpp"
 #include "linux/bpf/outlet.hpp"
 #include "linux/bpf/watch.hpp"
 
@@ -19,7 +20,7 @@ inline constexpr __u32 kStations = 512;
 inline constexpr __u32 kTalkers = 1024;
 inline constexpr __u32 kOpenPorts = 9;
 inline constexpr __u32 kOwnAddresses = 1024;
-inline constexpr __u32 kNetworks = 256;
+inline constexpr __u32 kNetworks = 512;
 inline constexpr __u32 kErrorShares = 64;
 inline constexpr __u32 kGuessShares = 64;
 inline constexpr __u32 kFirstFragments = 256;
@@ -163,6 +164,7 @@ enum Drop : __u32 {
   no_error_sent,
   wrong_guess,
   wrapped_outside,
+  not_admitted,
   drop_kinds
 };
 
@@ -216,6 +218,7 @@ struct Tables {
   FlowSet no_flows;  // what a new set is copied from, since the stack is too small
   Talker talkers[kTalkers];
   Arrivals arrivals;
+  GardenTable<kPhones> garden;
   __u64 phones[kPhones];  // a MAC address in the first six bytes, so that it changes in one store
 };
 

@@ -1,6 +1,14 @@
 #include "linux/io/disk.hpp"
 
 namespace tidemesh::os {
+namespace {
+
+// Jobs are copied.
+std::shared_ptr<const Buffer> shared(Buffer bytes) {
+  return std::make_shared<const Buffer>(std::move(bytes));
+}
+
+}  // namespace
 
 void Disk::finish() {
   worker_.finish();
@@ -40,12 +48,18 @@ std::optional<Buffer> Disk::found(const std::string& path) {
 Disk::Receipt Disk::save(const std::string& path, Buffer bytes) {
   File& file = files_[path];
   WatchedFile* const watched = file.watched ? &*file.watched : nullptr;
-  return ask(file, [path, watched, bytes = std::move(bytes)]() -> std::optional<Buffer> {
+  return ask(file, [path, watched, bytes = shared(std::move(bytes))]() -> std::optional<Buffer> {
     make_folders(folder_of(path), 0700);
-    if (watched != nullptr) return watched->replace(bytes);
-    save_durably(path, bytes);
+    if (watched != nullptr) return watched->replace(*bytes);
+    save_durably(path, *bytes);
     return std::nullopt;
   });
+}
+
+Disk::Receipt Disk::append(const std::string& path, Buffer bytes) {
+  File& file = files_[path];
+  return ask(file,
+             [&watched = file.watched, bytes = shared(std::move(bytes))] { return watched->append(*bytes); });
 }
 
 Disk::Receipt Disk::add(const std::string& name, Worker::Job job) {
@@ -75,26 +89,43 @@ Time Disk::poll(Time now) {
   return kNever;
 }
 
+// All the files that are only watched are looked at together, so that they cost one wake-up.
 void Disk::begin(Files::value_type& named, Time now) {
-  File& file = named.second;
   running_ = named.first;
   begun_ = now;
-  const auto found = std::make_shared<std::optional<Buffer>>();
-  const auto work = [&watched = file.watched, job = file.job, found] {
-    *found = job ? job() : watched->look();
+  const auto turns = std::make_shared<std::vector<Turn>>();
+  if (File& file = named.second; file.job) {
+    turns->push_back({file, file.job, file.asked});
+  } else {
+    for (auto& [name, other] : files_) {
+      if (other.watched && !other.job && !other.found) turns->push_back({other, nullptr, other.done});
+    }
+  }
+  const auto work = [turns] {
+    for (Turn& turn : *turns) {
+      try {
+        turn.found = turn.job ? turn.job() : turn.file.watched->look();
+      } catch (const std::exception& error) {
+        turn.error = error.what();
+      }
+    }
   };
-  worker_.start(work,
-                [this, &file, found, number = file.job ? file.asked : file.done](const std::string& error) {
-                  if (std::exchange(file.error, error) != error && !error.empty())
-                    log("{}; trying again", error);
-                  file.found = std::move(*found);
-                  // Files come together, and the others are to be seen before anything is done about this
-                  // one.
-                  for (auto& [name, other] : files_) other.due = file.found ? Time{} : other.due;
-                  if (error.empty() && !file.found) file.done = number;
-                  if (file.done == file.asked) file.job = nullptr;
-                  file.due = os::now() + (!error.empty() ? kRetry : file.job ? 0s : WatchedFile::kLookEvery);
-                });
+  worker_.start(work, [this, turns](const std::string&) {
+    for (Turn& turn : *turns) end(turn);
+    // Files come together, and the others are to be seen before anything is done about one.
+    if (std::ranges::none_of(*turns, [](const Turn& turn) { return turn.file.found.has_value(); })) return;
+    for (auto& [name, file] : files_) file.due = Time{};
+  });
+}
+
+void Disk::end(Turn& turn) {
+  File& file = turn.file;
+  if (std::exchange(file.error, turn.error) != turn.error && !turn.error.empty())
+    log("{}; trying again", turn.error);
+  file.found = std::move(turn.found);
+  if (turn.error.empty() && !file.found) file.done = turn.number;
+  if (file.done == file.asked) file.job = nullptr;
+  file.due = now() + (!turn.error.empty() ? kRetry : file.job ? 0s : WatchedFile::kLookEvery);
 }
 
 std::string Disk::problem(Time now) const {

@@ -30,6 +30,8 @@ class Disk {
 
   // Replaces the file all at once. The path is the job's name.
   Receipt save(const std::string& path, Buffer bytes);
+  // For a file that has been read, and whose last job has succeeded.
+  Receipt append(const std::string& path, Buffer bytes);
   // The job runs on another thread, so it must own what it uses. It throws if it fails, and is then run
   // again.
   Receipt add(const std::string& name, Worker::Job job);
@@ -51,10 +53,19 @@ class Disk {
     std::optional<Buffer> found;
   };
   using Files = std::map<std::string, File>;
+  // One file's part in a run of the thread.
+  struct Turn {
+    File& file;
+    Job job;  // none to look at it
+    uint64_t number = 0;
+    std::optional<Buffer> found;
+    std::string error;
+  };
 
   Receipt ask(File& file, Job job);
   static Time due(const Files::value_type& named);
   void begin(Files::value_type& named, Time now);
+  static void end(Turn& turn);
 
   Files files_;
   std::string running_;

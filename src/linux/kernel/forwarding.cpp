@@ -19,6 +19,7 @@ void KernelForwarding::deliver_host(Ipv4 address, Mac phone) {
     __u64& place = parts_.programs.tables().phones[last_phone_];
     if (place != 0) continue;
     place = mac;
+    if (before_delivery) before_delivery(last_phone_, phone);
     parts_.restart_file.preserve_delivery(last_phone_, address, phone);
     return set_host(address, bpf::kLocal | last_phone_);
   }

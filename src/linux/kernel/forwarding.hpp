@@ -61,6 +61,9 @@ class KernelForwarding final : public KernelFlows {
   void set_management(const Prefix& subnet);
   bool in_charge() const { return taken_over_; }
 
+  // Is given each phone's place in Tables::phones before any packet can find it there.
+  std::function<void(uint32_t place, Mac phone)> before_delivery;
+
  private:
   bool is_management_address(const Prefix& prefix) const;
   bool may_be_routed(const Prefix& prefix) const;

@@ -8,7 +8,12 @@ constexpr std::array kPrivate{"0.0.0.0/8",      "10.0.0.0/8",    "100.64.0.0/10"
                               "169.254.0.0/16", "172.16.0.0/12", "192.0.0.0/24",  "192.168.0.0/16",
                               "198.18.0.0/15",  "fc00::/7"};
 
-// The host of a URI, if it is written as an address.
+bool is_private(const Prefix& address) {
+  return std::ranges::any_of(private_ranges(), [&](const Prefix& range) { return range.contains(address); });
+}
+
+}  // namespace
+
 std::optional<Prefix> address_in(std::string_view uri) {
   const size_t start = uri.find("//");
   if (start == std::string_view::npos) return std::nullopt;
@@ -20,12 +25,6 @@ std::optional<Prefix> address_in(std::string_view uri) {
   const std::optional<Ipv4> address = parse_ipv4(host.substr(0, host.find_first_of(":/?#")));
   return address ? std::optional(Prefix::of(*address, 32)) : std::nullopt;
 }
-
-bool is_private(const Prefix& address) {
-  return std::ranges::any_of(private_ranges(), [&](const Prefix& range) { return range.contains(address); });
-}
-
-}  // namespace
 
 std::vector<Prefix> private_ranges() {
   std::vector<Prefix> ranges;

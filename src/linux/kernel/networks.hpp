@@ -12,6 +12,8 @@ inline constexpr size_t kMaxOpenPrefixes = 64;
 // The longest prefix that holds an address decides. An address in none is on the internet.
 using Networks = std::map<Prefix, bpf::Reach>;
 
+// The host of a URI, if it is written as an address.
+std::optional<Prefix> address_in(std::string_view uri);
 std::vector<Prefix> private_ranges();
 std::vector<Prefix> resolvers_of(const Settings& settings);
 // `open`, and the portal if it is named by its address.

@@ -116,6 +116,7 @@ Programs::Programs(const Pool& pool, bool border) {
   routers_ = map("routers");
   places_ = map("places");
   bans_ = map("bans");
+  garden_ = map("garden");
   alerts_ = map("alerts");
   hosted_flows_ = map("hosted_flows");
   tcp_ends_ = map("tcp_ends");
@@ -151,7 +152,7 @@ std::map<std::string_view, uint64_t> Programs::counters() {
       "guard_not_ip",          "guard_wrong_source",        "guard_not_for_phones", "guard_management",
       "guard_private_network", "guard_wrong_way_out",       "guard_over_rate",      "guard_banned",
       "guard_isolated",        "kernel_hole_before_replay", "kernel_no_error_sent", "kernel_wrong_guess",
-      "guard_wrapped"};
+      "guard_wrapped",         "guard_not_admitted"};
   static_assert(kNames.size() == bpf::drop_kinds);
   std::map<std::string_view, uint64_t> counters{{"uplink_replies", uplink_replies()},
                                                 {"uplink_bytes_out", tables().bytes_out},
@@ -181,6 +182,17 @@ void Programs::set_banned(Mac phone, bool banned) {
   std::ranges::copy(phone.bytes, key.begin());
   set_entry(bans_, key.data(), banned ? std::optional<uint8_t>(1) : std::nullopt, "cannot ban a phone");
   publish(tables().bans, tables().bans + (banned ? 1 : -1));
+}
+
+void Programs::set_garden(const std::vector<Prefix>& prefixes) {
+  const auto set = [this](const Prefix& prefix, std::optional<uint8_t> value) {
+    const bpf::PrefixKey key = key_of(prefix);
+    set_entry(garden_, &key, value, "cannot list one of the portal's prefixes");
+  };
+  for (const Prefix& prefix : prefixes) set(prefix, 1);
+  for (const Prefix& prefix : std::exchange(known_garden_, prefixes)) {
+    if (std::ranges::count(prefixes, prefix) == 0) set(prefix, std::nullopt);
+  }
 }
 
 void Programs::set_networks(const Networks& networks) {

@@ -48,6 +48,7 @@ class Programs {
   void set_own_addresses(const std::set<Prefix>& addresses);
   // Only for a change.
   void set_banned(Mac phone, bool banned);
+  void set_garden(const std::vector<Prefix>& prefixes);
   void set_networks(const Networks& networks);
   const Networks& networks() const { return known_networks_; }
   // Only a change in them has meaning.
@@ -75,6 +76,7 @@ class Programs {
   Fd routers_;
   Fd places_;
   Fd bans_;
+  Fd garden_;
   Fd alerts_;
   Fd hosted_flows_;
   Fd tcp_ends_;
@@ -86,6 +88,7 @@ class Programs {
   Program copy_report_;
   std::set<Prefix> own_;
   Networks known_networks_;
+  std::vector<Prefix> known_garden_;
 };
 
 // The programs read while the daemon writes, and must see whole values, in the order written.

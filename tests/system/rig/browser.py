@@ -19,12 +19,12 @@ return count;
 
 
 @contextlib.contextmanager
-def chromium() -> Iterator[Chrome]:
+def chromium(*flags: str) -> Iterator[Chrome]:
     options = ChromeOptions()
     options.binary_location = shutil.which("chromium") or "chromium"
     options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
     for flag in ["--headless", "--disable-gpu", "--window-size=1300,1200", "--disable-background-networking",
-                 "--disable-component-update", "--disable-sync", "--disable-dev-shm-usage"]:
+                 "--disable-component-update", "--disable-sync", "--disable-dev-shm-usage", *flags]:
         options.add_argument(flag)
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")

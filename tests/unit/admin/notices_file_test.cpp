@@ -1,35 +1,38 @@
-#include "admin/notices_file.hpp"
-
 #include "core/sealed.hpp"
+#include "records/values.hpp"
 #include "unit/admin/town.hpp"
 
 namespace tidemesh::test {
 namespace {
 
-using admin::Notices;
+// As releases 0.3.0 and 0.4.0 wrote one.
+struct Notice {
+  std::string key;
+  uint32_t stamp = 0;
+  std::string value;
+  auto fields() { return std::tie(key, stamp, value); }
+};
 
 constexpr Mac kPhone{{2, 0, 0, 0, 0, 1}};
 
 std::string text_of(Bytes bytes) { return {bytes.begin(), bytes.end()}; }
 
-Notices::Record listed_ban(uint32_t stamp, const std::string& value) {
+Notice listed_ban(uint32_t stamp, const std::string& value) {
   return {"b" + text_of(kPhone.bytes), stamp, value};
 }
 
-Buffer list_of(const std::vector<Notices::Record>& records) {
+Buffer list_of(const std::vector<Notice>& records) {
   Writer out;
-  for (const Notices::Record& record : records) wire::put(out, record);
+  for (const Notice& record : records) wire::put(out, record);
   return Writer().u32(checksum(out.bytes())).put(out.bytes()).take();
 }
 
 struct NoticesFile : testing::Test {
-  Notices& notices() { return net[0].admin.notices; }
-  void load(const Buffer& file) { EXPECT_TRUE(notices().load(file)); }
+  records::RecordSet& set() { return net[0].admin.records; }
+  void load(const Buffer& file) { EXPECT_TRUE(load_notices_file(set(), file)); }
   // A daemon's id is odd, which a test router's need not be.
-  void ban() {
-    notices().on_message({}, Notices::Records{.bans = admin::BanList().to_ban(RouterId{1}, kPhone, "")});
-  }
-  bool banned() { return notices().bans().notes().contains(kPhone); }
+  void ban() { set().post({records::Kind::ban, 1, 1}, records::to_value(records::Ban{kPhone})); }
+  bool banned() { return banned_phones(set()).contains(kPhone); }
 
   AdminNet net = town(1, 1);
 };
@@ -37,8 +40,8 @@ struct NoticesFile : testing::Test {
 TEST_F(NoticesFile, AListedBanOpensWithItsNoteAndCanBeLiftedForGood) {
   const Buffer file = list_of({listed_ban(3, "!spam")});
   load(file);
-  EXPECT_EQ(notices().bans().notes().at(kPhone), "spam");
-  notices().unban(kPhone);
+  EXPECT_EQ(banned_phones(set()).at(kPhone), "spam");
+  records::unban(set(), kPhone);
   load(file);
   EXPECT_FALSE(banned());
 }
@@ -53,8 +56,8 @@ TEST_F(NoticesFile, AListedUnbanLiftsOnlyEarlierListedBans) {
 
 TEST_F(NoticesFile, ASealedCopySpeaksForTheListAroundIt) {
   ban();
-  const Buffer file = list_of({listed_ban(1, "!"), {"notices since 0.4.0", 0, text_of(notices().save())}});
-  notices().unban(kPhone);
+  const Buffer file = list_of({listed_ban(1, "!"), {"notices since 0.4.0", 0, text_of(notices_file(set()))}});
+  records::unban(set(), kPhone);
   load(file);
   EXPECT_FALSE(banned());
   net.start(0);
@@ -77,13 +80,23 @@ TEST_F(NoticesFile, AListedBanStandsThoughTheListCarriesItsName) {
   EXPECT_TRUE(banned());
 }
 
+TEST_F(NoticesFile, OrdersToSwitchOpenAndBordersStandingsAreLeftOut) {
+  load(
+      list_of({{"s", 1, "old"}, {"s000000a1", 3, "new"}, {"S000000a1", 2, "terms"}, {"B000001", 4, "gone"}}));
+  using enum records::Kind;
+  const std::vector<records::Record> expected{{.name = {switch_terms, 0xa1}, .version = 2, .value = "terms"},
+                                              {.name = {switch_order}, .version = 1, .value = "old"},
+                                              {.name = {switch_order, 0xa1}, .version = 3, .value = "new"}};
+  EXPECT_EQ(set().lasting(), expected);
+}
+
 TEST_F(NoticesFile, AnyDamagedByteIsNoticed) {
   ban();
-  for (const Buffer& file : {notices().save(), list_of({listed_ban(1, "!")})}) {
+  for (const Buffer& file : {notices_file(set()), list_of({listed_ban(1, "!")})}) {
     for (size_t at = 0; at < file.size(); ++at) {
       Buffer damaged = file;
       damaged[at] ^= 1;
-      EXPECT_FALSE(admin::read_notices_file(damaged)) << at;
+      EXPECT_FALSE(records::read_notices_file(damaged)) << at;
     }
   }
 }

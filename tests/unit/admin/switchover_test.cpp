@@ -43,11 +43,11 @@ class Switchover : public testing::Test {
                         .routers = up + 1,
                         .known_routers = net_.size()};
     };
-    net_[router].admin.notices.load(post.notices);
+    load_notices_file(net_[router].admin.records, post.notices);
     net_[router].admin.switchover.set_staged(post.staged);
   }
   void stop(size_t router) {
-    posts_[router].notices = net_[router].admin.notices.save();
+    posts_[router].notices = notices_file(net_[router].admin.records);
     net_.kill(router);
   }
   void stage(const Routers& routers, const std::string& label, const Settings& settings) {
@@ -179,10 +179,10 @@ TEST_F(Switchover, ARouterThatKnowsOfAnUndoingFollowsASwitchThatMakesTheChangeAg
 TEST_F(Switchover, OnlyTheLastFewOrdersAreKept) {
   constexpr size_t kRemembered = admin::Switchover::kRemembered;
   for (size_t i = 0; i <= kRemembered; ++i) net_[0].admin.switchover.order({std::to_string(i), "terms"});
-  const std::vector<admin::Notices::Record> orders = net_[0].admin.notices.starting_with("s");
+  const std::vector<records::Record> orders = net_[0].admin.records.all_of(records::Kind::switch_order);
   for (size_t i = 0; i <= kRemembered; ++i)
-    EXPECT_EQ(std::ranges::count(orders, std::to_string(i), &admin::Notices::Record::value), i > 0) << i;
-  EXPECT_EQ(net_[0].admin.notices.starting_with("S").size(), kRemembered);
+    EXPECT_EQ(std::ranges::count(orders, std::to_string(i), &records::Record::value), i > 0) << i;
+  EXPECT_EQ(net_[0].admin.records.all_of(records::Kind::switch_terms).size(), kRemembered);
 }
 
 TEST(Terms, NameWhatOnlyASwitchCanChange) {

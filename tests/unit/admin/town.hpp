@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "records/bans.hpp"
+#include "records/notices_file.hpp"
 #include "support/admin_node.hpp"
 
 namespace tidemesh::test {
@@ -24,6 +26,14 @@ inline uint64_t admin_bytes(AdminNet& net) {
   uint64_t sum = 0;
   for (size_t i = 0; i < net.size(); ++i) sum += net.running(i) ? net.context(i).counters["admin.bytes"] : 0;
   return sum;
+}
+
+inline bool records_agree(const AdminNet& net) {
+  for (size_t i = 0; i < net.size(); ++i) {
+    const admin::Admin& each = net.peek(i).admin;
+    if (each.records.sum() != net.peek(0).admin.records.sum() || each.replicator.catching_up()) return false;
+  }
+  return true;
 }
 
 inline uint32_t hardware_of(size_t router) { return router + 1; }

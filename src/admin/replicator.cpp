@@ -1,0 +1,224 @@
+#include "admin/replicator.hpp"
+
+#include <utility>
+
+namespace tidemesh::admin {
+namespace {
+
+using records::Name;
+using records::Record;
+using records::RecordSet;
+
+constexpr size_t kSumsInMessage = 160;
+constexpr size_t kRoomForRecords = Channels::kMaxMessage - 16;
+// For one message, so that a search for a few slots does not hold up the router.
+constexpr size_t kMostScanned = 8192;
+// Neighbours mostly have the same, so they are pulled from in turn. One that is silent loses its turn.
+constexpr Duration kTurn = 2s;
+// Clocks that differ by less are put right by the next message that is sent anyway.
+constexpr Duration kWorthTelling = 2s;
+// What only saves time is left out when a channel holds this many bytes, so that nothing else is dropped.
+constexpr size_t kMostQueued = 4096;
+
+static_assert(RecordSet::kSlots % kSumsInMessage == 0);
+
+// The records of one message.
+class Load {
+ public:
+  bool add(Record record) {
+    const size_t before = out_.size();
+    record.own = false;
+    pack(out_, preceding_, record);
+    if (out_.size() <= kRoomForRecords) return true;
+    out_.truncate(before);
+    return false;
+  }
+  Bytes packed() const { return out_.bytes(); }
+
+ private:
+  Writer out_;
+  records::Preceding preceding_;
+};
+
+}  // namespace
+
+// The wire would round it up, and two routers would then drive each other's clocks on.
+Duration Replicator::clock() const { return std::chrono::floor<std::chrono::milliseconds>(records_.clock()); }
+
+void Replicator::on_neighbour_up(NeighbourId neighbour) {
+  peers_[neighbour] = {};
+  if (records_.sum() != 0 || records_.epoch())
+    channels_.send(neighbour, encode(Digest{clock(), records_.sum(), true}));
+}
+
+// Only one end may have seen the link come up. That end has forgotten any pull that it was answering.
+void Replicator::on_message(NeighbourId from, const Digest& digest) {
+  hear_clock(from, digest.clock);
+  Peer& peer = peers_.at(from);
+  if (digest.wants_yours) peer.pull_heard.reset();
+  peer.unlike_sum.reset();
+  peer.owed_clock |= clock() - digest.clock > kWorthTelling;
+  if (digest.sum == records_.sum()) return;
+  const bool under_way = peer.pull_heard && digest.sum == peer.pulled_sum;
+  if (digest.sum != 0 && !under_way) peer.unlike_sum = digest.sum;
+  if (digest.wants_yours) channels_.send(from, encode(Digest{clock(), records_.sum()}));
+}
+
+void Replicator::on_message(NeighbourId from, const Pull& pull) {
+  if (pull.first_slot + pull.sums.size() > RecordSet::kSlots) return context_.count("malformed_messages");
+  hear_clock(from, pull.clock);
+  Peer& peer = peers_.at(from);
+  size_t slot = pull.first_slot;
+  for (const uint32_t sum : pull.sums) {
+    peer.pulled_slots[slot] = sum != records_.sum(slot);
+    ++slot;
+  }
+  peer.pulled_from = slot == RecordSet::kSlots ? std::optional(Name{}) : std::nullopt;
+}
+
+void Replicator::on_message(NeighbourId from, const Records& message) {
+  hear_clock(from, message.clock);
+  Peer& peer = peers_.at(from);
+  source_ = &peer;
+  source_was_pulled_ = message.cause != Records::Cause::news;
+  if (!records_.merge(message.packed)) context_.count("malformed_messages");
+  source_ = nullptr;
+  if (message.cause == Records::Cause::pulled && peer.pull_heard) peer.pull_heard = context_.now;
+  if (message.cause == Records::Cause::last_pulled) peer.pull_heard.reset();
+  records::Unpacker in(message.packed);
+  if (const Record* record = in.next(); record != nullptr && message.rush && message.rush->hops_left > 0)
+    rush(record->name, {message.rush->to, static_cast<uint8_t>(message.rush->hops_left - 1)});
+}
+
+void Replicator::on_message(NeighbourId from, const Wanted& wanted) {
+  Peer& peer = peers_.at(from);
+  owe(peer, {wanted.kind, wanted.subject.value, wanted.number});
+  peer.owed_now = true;
+}
+
+// A jump is news in itself: it may end records at routers that have nothing else to learn.
+void Replicator::hear_clock(NeighbourId from, Duration reading) {
+  const Duration before = clock();
+  records_.hear_clock(reading);
+  for (auto& [neighbour, peer] : peers_) {
+    if (neighbour != from && clock() - before > kWorthTelling) peer.owed_clock = true;
+  }
+  busy_ = true;
+}
+
+// Much that one neighbour had to give, the others most likely have already.
+void Replicator::on_record(const Record& record) {
+  const bool in_bulk = source_ != nullptr && source_was_pulled_ && ++source_->learnt > kMostOwed;
+  for (auto& [neighbour, peer] : peers_) {
+    if (&peer == source_) continue;
+    peer.owed_digest |= in_bulk;
+    peer.owed_now |= !record.expires();
+    if (!in_bulk) owe(peer, record.name);
+  }
+}
+
+void Replicator::owe(Peer& peer, const Name& name) {
+  busy_ = true;
+  if (peer.owed.size() < kMostOwed) return peer.owed.push_back(name);
+  peer.owed_digest = true;
+}
+
+void Replicator::rush(const Name& name, Rush way) {
+  if (way.to.hardware() == context_.id.hardware()) {
+    news_due_ = context_.now;  // whoever waits for it here may be at a neighbour next
+    return;
+  }
+  const std::optional<Anchor> anchor = mesh_.find(way.to);
+  const std::optional<NeighbourId> next = anchor ? mesh_.next_hop(*anchor) : std::nullopt;
+  const std::optional<Record> record = records_.find(name);
+  if (!next || !record || !peers_.contains(*next) || !channels_.has_room(*next, kMostQueued)) return;
+  Load load;
+  load.add(*record);
+  channels_.send(*next, encode(Records{.clock = clock(), .packed = load.packed(), .rush = way}));
+}
+
+bool Replicator::catching_up() const {
+  return busy_ && std::ranges::any_of(peers_, [](const auto& each) { return each.second.may_have_more(); });
+}
+
+void Replicator::ask_for(const Name& name) {
+  for (const auto& [neighbour, peer] : peers_) {
+    if (peer.may_have_more() && channels_.has_room(neighbour, kMostQueued))
+      channels_.send(neighbour, encode(Wanted{name.kind, {name.subject}, name.number}));
+  }
+}
+
+bool Replicator::pulling() const {
+  return std::ranges::any_of(peers_,
+                             [&](const auto& each) { return each.second.pull_heard > context_.now - kTurn; });
+}
+
+void Replicator::poll() {
+  if (!std::exchange(busy_, false)) return;
+  const bool news_due = context_.now >= news_due_;
+  for (auto& [neighbour, peer] : peers_) {
+    if (news_due && !peer.owed.empty()) {
+      peer.owed_now = true;
+      news_due_ = context_.now + kNewsEvery;
+    }
+    if (channels_.idle(neighbour)) serve(neighbour, peer);
+    busy_ |= peer.busy();
+  }
+}
+
+void Replicator::serve(NeighbourId neighbour, Peer& peer) {
+  if (peer.owed_now || peer.owed_clock) send_owed(neighbour, peer);
+  if (peer.unlike_sum == records_.sum()) peer.unlike_sum.reset();
+  if (peer.unlike_sum && !peer.pull_heard && !pulling()) pull(neighbour, peer);
+  if (peer.owed_digest && !pulling()) {
+    peer.owed_digest = false;
+    channels_.send(neighbour, encode(Digest{clock(), records_.sum()}));
+  }
+  if (const std::optional<Name> from = std::exchange(peer.pulled_from, std::nullopt))
+    send_pulled(neighbour, peer, *from);
+}
+
+void Replicator::pull(NeighbourId neighbour, Peer& peer) {
+  context_.count("records.pulls");
+  peer.pulled_sum = std::exchange(peer.unlike_sum, std::nullopt);
+  peer.pull_heard = context_.now;
+  peer.learnt = 0;
+  for (size_t first = 0; first < RecordSet::kSlots; first += kSumsInMessage) {
+    Pull message{clock(), static_cast<uint16_t>(first)};
+    for (size_t slot = first; slot < first + kSumsInMessage; ++slot)
+      message.sums.push_back(records_.sum(slot));
+    channels_.send(neighbour, encode(message));
+  }
+}
+
+void Replicator::send_owed(NeighbourId neighbour, Peer& peer) {
+  std::vector<Name> owed = std::exchange(peer.owed, {});
+  std::ranges::sort(owed);
+  Load load;
+  auto next = owed.begin();
+  while (next != owed.end()) {
+    const std::optional<Record> record = records_.find(*next);
+    if (record && !load.add(*record)) break;
+    next = std::upper_bound(next, owed.end(), record ? record->name : *next);
+  }
+  peer.owed.assign(next, owed.end());
+  peer.owed_now = !peer.owed.empty();
+  if (std::exchange(peer.owed_clock, false) || !load.packed().empty())
+    channels_.send(neighbour, encode(Records{clock(), load.packed()}));
+}
+
+void Replicator::send_pulled(NeighbourId neighbour, Peer& peer, const Name& from) {
+  Load load;
+  size_t scanned = 0;
+  if (peer.pulled_slots.any()) {
+    records_.scan(from, [&](const Record& record) {
+      if (++scanned > kMostScanned || (peer.pulled_slots[RecordSet::slot_of(record)] && !load.add(record)))
+        peer.pulled_from = record.name;
+      return !peer.pulled_from;
+    });
+  }
+  using enum Records::Cause;
+  channels_.send(neighbour, encode(Records{clock(), load.packed(), peer.pulled_from ? pulled : last_pulled}));
+}
+
+}  // namespace tidemesh::admin

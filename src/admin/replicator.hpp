@@ -1,0 +1,120 @@
+#pragma once
+
+#include <bitset>
+
+#include "admin/channels.hpp"
+#include "records/record_set.hpp"
+
+namespace tidemesh::admin {
+
+// The way of a record that some router is waiting for.
+struct Rush {
+  RouterId to;
+  uint8_t hops_left = UINT8_MAX;
+  auto fields() { return std::tie(to, hops_left); }
+};
+
+// Keeps this router's records equal to its neighbours'. Changes are passed on by name. A neighbour that may
+// have missed some is given a digest, and pulls the slots in which it differs. With no records it sends
+// nothing.
+class Replicator final : records::RecordSet::Watcher {
+ public:
+  // Changes of expiring records share a parcel, at most this often.
+  static constexpr Duration kNewsEvery = 1s;
+  // A neighbour that is owed more changes than this must pull them.
+  static constexpr size_t kMostOwed = 1024;
+
+  struct Digest {
+    static constexpr Topic kTopic = Topic::record_digest;
+    Duration clock{};
+    uint32_t sum = 0;
+    bool wants_yours = false;
+    auto fields() { return std::tie(clock, sum, wants_yours); }
+  };
+  // The sums of some slots. The one with the last slot asks for the records of all that differ.
+  struct Pull {
+    static constexpr Topic kTopic = Topic::record_pull;
+    Duration clock{};
+    uint16_t first_slot = 0;
+    std::vector<uint32_t> sums;
+    auto fields() { return std::tie(clock, first_slot, sums); }
+  };
+  struct Records {
+    static constexpr Topic kTopic = Topic::records;
+    enum class Cause : uint8_t { news, pulled, last_pulled };
+    Duration clock{};
+    Bytes packed;
+    Cause cause = Cause::news;
+    std::optional<Rush> rush;
+    auto fields() { return std::tie(clock, packed, cause, rush); }
+  };
+  struct Wanted {
+    static constexpr Topic kTopic = Topic::record_wanted;
+    records::Kind kind{};
+    RouterId subject;
+    uint32_t number = 0;
+    auto fields() { return std::tie(kind, subject, number); }
+  };
+  using Message = std::variant<Digest, Pull, Records, Wanted>;
+
+  Replicator(Context& context, const mesh::Mesh& mesh, Channels& channels, records::RecordSet& records)
+      : Watcher(records), context_(context), mesh_(mesh), channels_(channels), records_(records) {}
+
+  // Sends a record along the route to a router that is waiting for it, ahead of the other news.
+  void rush(const records::Name& name, Rush way);
+  // A neighbour may have records that this router lacks.
+  bool catching_up() const;
+  // For a record that cannot wait for the rest of the catch-up.
+  void ask_for(const records::Name& name);
+  // It needs no timer, since a router is polled for each Hello.
+  void poll();
+
+  void on_neighbour_up(NeighbourId neighbour);
+  void on_neighbour_down(NeighbourId neighbour) { peers_.erase(neighbour); }
+  void on_idle(NeighbourId neighbour) { serve(neighbour, peers_.at(neighbour)); }
+  void on_message(NeighbourId from, const Digest& digest);
+  void on_message(NeighbourId from, const Pull& pull);
+  void on_message(NeighbourId from, const Records& message);
+  void on_message(NeighbourId from, const Wanted& wanted);
+
+ private:
+  struct Peer {
+    // What it is to get.
+    std::vector<records::Name> owed;
+    bool owed_now = false;
+    bool owed_digest = false;
+    bool owed_clock = false;
+    std::bitset<records::RecordSet::kSlots> pulled_slots;
+    std::optional<records::Name> pulled_from;  // while its pull is being answered
+    // What this router is to get.
+    std::optional<uint32_t> unlike_sum;  // its digest, until this router pulls
+    std::optional<uint32_t> pulled_sum;  // and from then on
+    std::optional<Time> pull_heard;      // when this router's pull last made progress
+    size_t learnt = 0;                   // from that pull
+
+    bool may_have_more() const { return unlike_sum || pull_heard; }
+    bool busy() const { return !owed.empty() || owed_digest || owed_clock || pulled_from || may_have_more(); }
+  };
+
+  void on_record(const records::Record& record) override;
+  void owe(Peer& peer, const records::Name& name);
+  Duration clock() const;
+  void hear_clock(NeighbourId from, Duration reading);
+  bool pulling() const;
+  void serve(NeighbourId neighbour, Peer& peer);
+  void pull(NeighbourId neighbour, Peer& peer);
+  void send_owed(NeighbourId neighbour, Peer& peer);
+  void send_pulled(NeighbourId neighbour, Peer& peer, const records::Name& from);
+
+  Context& context_;
+  const mesh::Mesh& mesh_;
+  Channels& channels_;
+  records::RecordSet& records_;
+  std::map<NeighbourId, Peer> peers_;
+  Peer* source_ = nullptr;  // of the records that are being merged
+  bool source_was_pulled_ = false;
+  Time news_due_ = Time::min();
+  bool busy_ = false;  // some peer may be
+};
+
+}  // namespace tidemesh::admin

@@ -1,0 +1,134 @@
+#include "commands/admission_commands.hpp"
+
+#include <charconv>
+
+#include "admin/admin.hpp"
+#include "records/admissions.hpp"
+
+namespace tidemesh::shell {
+namespace {
+
+// tidemeshctl waits 15 s for an answer.
+constexpr Duration kCaughtUpWithin = 10s;
+// A visitor is waiting, and loses little if the admission is not saved.
+constexpr Duration kSavedWithin = 2s;
+
+Seconds length_in(const Json& request) {
+  const std::string text = request.value("length", "24h");
+  const std::map<std::string_view, Seconds> units{{"s", 1s}, {"m", 1min}, {"h", 1h}, {"d", 24h}};
+  uint32_t count = 0;
+  const char* const end = text.data() + text.size();
+  const auto unit = units.find({std::from_chars(text.data(), end, count).ptr, end});
+  if (count == 0 || unit == units.end() || count * unit->second > records::kLongestAdmission) {
+    throw std::invalid_argument(fmt::format(R"("{}" is not a length from 1s to {}d, such as 90m or 24h)",
+                                            text, records::kLongestAdmission / 24h));
+  }
+  return count * unit->second;
+}
+
+int64_t seconds_left(Time until) {
+  const Time now = os::now();
+  return until > now ? std::chrono::ceil<Seconds>(until - now).count() : 0;
+}
+
+const records::RecordSet& records_of(const Router& router) { return router.admin().records; }
+
+}  // namespace
+
+std::optional<Reply> AdmissionCommands::on_request(const std::string& command, const Json& request) {
+  const std::string what = request.value("what", "");
+  if (command == "admit") {
+    return once_known(what, false, [this, length = length_in(request)](const Visitor& visitor) {
+      return admit(visitor, length);
+    });
+  }
+  if (command == "unadmit")
+    return once_known(what, true, [this](const Visitor& visitor) { return admit(visitor, 0s); });
+  if (command == "captive")
+    return once_known(what, true, [this](const Visitor& visitor) { return captive(visitor.phone); });
+  if (command == "admissions") return Reply{list()};
+  return std::nullopt;
+}
+
+std::optional<AdmissionCommands::Visitor> AdmissionCommands::visitor_at(const std::string& what) const {
+  const std::vector<LeaseView> leases = find_(what);
+  if (const auto lease = std::ranges::find(leases, true, &LeaseView::holder); lease != leases.end()) {
+    const std::optional<LocationView>& location = lease->location;
+    return Visitor{lease->phone, location ? std::optional(location->router) : std::nullopt};
+  }
+  const std::optional<Mac> phone = parse_mac(what);
+  if (phone && phone->multicast()) throw std::invalid_argument(what + " is a multicast address");
+  return phone ? std::optional(Visitor{*phone}) : std::nullopt;
+}
+
+Reply AdmissionCommands::once_known(const std::string& what, bool needs_admission,
+                                    std::function<Reply(const Visitor&)> act) {
+  // A phone's first request can outrun the news of its lease.
+  constexpr Duration kLeaseHeardWithin = 2s;
+  const auto attempt = [=, this, act = std::move(act), asked = os::now()]() -> std::optional<Reply> {
+    const admin::Admin& admin = std::as_const(router_).admin();
+    const Duration waited = os::now() - asked;
+    if (admin.views.settled() || router_.status().ready) {
+      const std::optional<Visitor> visitor = visitor_at(what);
+      if (!visitor && waited >= kLeaseHeardWithin) return failure("no lease is known for " + what);
+      if (visitor && (!needs_admission || !admin.replicator.catching_up() ||
+                      records::admitted_until(admin.records, visitor->phone) > os::now()))
+        return act(*visitor);
+    }
+    if (waited < kCaughtUpWithin) return std::nullopt;
+    return failure("this router is still catching up; try again");
+  };
+  // A bad request throws here, before anything waits.
+  if (const std::optional<Visitor> visitor = visitor_at(what))
+    router_.admin(os::now()).replicator.ask_for(records::admission_of(visitor->phone));
+  if (std::optional<Reply> reply = attempt()) return *std::move(reply);
+  return Reply::later([attempt, reply = std::optional<Reply>()]() mutable -> Answer {
+    if (!reply) reply = attempt();
+    if (!reply) return nullptr;
+    return reply->answer ? reply->answer : reply->awaited();
+  });
+}
+
+Reply AdmissionCommands::admit(const Visitor& visitor, Seconds length) {
+  admin::Admin& admin = router_.admin(os::now());
+  const records::Name name = records::admission_of(visitor.phone);
+  if (length == 0s && records::admitted_until(admin.records, visitor.phone) <= os::now())
+    return failure(to_string(visitor.phone) + " is not admitted");
+  if (!records::admit(admin.records, visitor.phone, length))
+    return failure("this router has no room for more admissions; give shorter ones");
+  if (visitor.router) admin.replicator.rush(name, {*visitor.router});
+  return Reply::later(
+      [phone = visitor.phone, length, saved = files_.save_expiring(), asked = os::now()]() -> Answer {
+        const bool synced = saved && (*saved)();
+        if (saved && !synced && os::now() - asked < kSavedWithin) return nullptr;
+        return one_object({{"phone", phone}, {"remaining_s", length.count()}, {"saved", synced}});
+      });
+}
+
+// RFC 8908 §5.
+Answer AdmissionCommands::captive(Mac phone) const {
+  if (portal_page_.empty()) return one_object({{"captive", false}});
+  const int64_t left = seconds_left(records::admitted_until(records_of(router_), phone));
+  Json answer{{"captive", left == 0}, {"user-portal-url", portal_page_}};
+  if (left > 0) answer.update({{"seconds-remaining", left}, {"can-extend-session", true}});
+  return one_object(answer);
+}
+
+Answer AdmissionCommands::list() const {
+  return [&set = records_of(router_), next = records::admission_of({})](std::string& out) mutable {
+    size_t seen = 0;
+    bool more = false;
+    set.scan(records::Name(next), [&](const records::Record& record) {
+      if (record.name.kind != records::Kind::admission) return false;
+      next = record.name;
+      more = ++seen > kPageLines;
+      if (const int64_t left = seconds_left(records::admitted_until(set, record)); !more && left > 0)
+        out += line_of({{"phone", Mac::of(record.name.subject)}, {"remaining_s", left}});
+      return !more;
+    });
+    if (!more) out += kEnd;
+    return more;
+  };
+}
+
+}  // namespace tidemesh::shell

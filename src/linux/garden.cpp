@@ -1,0 +1,70 @@
+#include "linux/garden.hpp"
+
+#include <cassert>
+
+#include "records/admissions.hpp"
+
+namespace tidemesh::os {
+namespace {
+
+// Phones take a redirect of their probes as the sign of a portal. Not all of them know status 511.
+std::string redirect_to(const std::string& page) {
+  const auto head = [&](size_t body) {
+    return fmt::format(
+        "HTTP/1.1 302 Found\r\nLocation: {}\r\nCache-Control: no-store\r\nConnection: close\r\n"
+        "Content-Length: {:3}\r\n\r\n",
+        page, body);
+  };
+  assert(head(0).size() <= bpf::kRedirectBytes);
+  const size_t body = bpf::kRedirectBytes - head(0).size();
+  return head(body) + std::string(body, ' ');
+}
+
+}  // namespace
+
+Garden::Garden(Kernel& kernel, admin::Admin& admin) : Watcher(admin.records), kernel_(kernel), admin_(admin) {
+  kernel.forwarding.before_delivery = [this](uint32_t place, Mac phone) {
+    if (!publish_end(place, phone) && walled_) arrived_unadmitted_.push_back(phone);
+  };
+}
+
+Garden::~Garden() { kernel_.forwarding.before_delivery = nullptr; }
+
+void Garden::configure(const GardenPolicy& policy) {
+  std::memcpy(kernel_.programs.tables().garden.redirect, redirect_to(policy.page).data(),
+              bpf::kRedirectBytes);
+  kernel_.programs.set_garden(policy.prefixes);
+  walled_ = !policy.page.empty();
+  poll();
+}
+
+void Garden::on_record(const records::Record& record) {
+  if (record.name.kind == records::Kind::admission) changed_.set(mix(record.name.subject) % kPhoneGroups);
+}
+
+bool Garden::publish_end(uint32_t place, Mac phone) {
+  const Time until = std::max(records::admitted_until(admin_.records, phone), Time{});
+  publish(kernel_.programs.tables().garden.admitted_until[place],
+          std::chrono::ceil<Seconds>(until.time_since_epoch()).count());
+  return until > now();
+}
+
+void Garden::poll() {
+  bpf::Tables& tables = kernel_.programs.tables();
+  if (std::exchange(epoch_, admin_.records.epoch()) != admin_.records.epoch()) changed_.set();
+  if (changed_.any()) {
+    for (uint32_t place = 0; place < bpf::kPhones; ++place) {
+      if (tables.phones[place] == 0) continue;
+      Mac phone;
+      std::memcpy(phone.bytes.data(), &tables.phones[place], phone.bytes.size());
+      if (changed_[mix(phone.number()) % kPhoneGroups]) publish_end(place, phone);
+    }
+    changed_.reset();
+  }
+  for (const Mac phone : std::exchange(arrived_unadmitted_, {}))
+    admin_.replicator.ask_for(records::admission_of(phone));
+  using enum bpf::Wall;
+  publish(tables.garden.wall, !walled_ ? none : admin_.replicator.catching_up() ? silent : answering);
+}
+
+}  // namespace tidemesh::os

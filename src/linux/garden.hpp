@@ -1,0 +1,36 @@
+#pragma once
+
+#include <bitset>
+
+#include "admin/admin.hpp"
+#include "linux/garden_policy.hpp"
+#include "linux/kernel/kernel.hpp"
+
+namespace tidemesh::os {
+
+// Tells the BPF programs what phones may reach before they are admitted, and until when each is. The kernel
+// hears only of the phones that it delivers to, and ends their admissions by its own clock.
+class Garden final : records::RecordSet::Watcher {
+ public:
+  Garden(Kernel& kernel, admin::Admin& admin);
+  ~Garden() override;
+
+  void configure(const GardenPolicy& policy);
+  void poll();
+
+ private:
+  static constexpr size_t kPhoneGroups = 1024;
+
+  void on_record(const records::Record& record) override;
+  // Says whether the phone is admitted now.
+  bool publish_end(uint32_t place, Mac phone);
+
+  Kernel& kernel_;
+  admin::Admin& admin_;
+  bool walled_ = false;
+  std::optional<Time> epoch_;            // of the clock by which the ends were published
+  std::bitset<kPhoneGroups> changed_;    // groups of phones, by their MAC addresses
+  std::vector<Mac> arrived_unadmitted_;  // since the last poll
+};
+
+}  // namespace tidemesh::os

@@ -1,0 +1,130 @@
+#include "records/expiring_file.hpp"
+
+#include <utility>
+
+#include "store/log.hpp"
+
+// The file is framed as the store's is. Each entry is a reading of the clock, and then packed records.
+namespace tidemesh::records {
+namespace {
+
+// After a quiet time, so many changes are each written at once.
+constexpr int kBurst = 32;
+// Routers differ in this, so in a large district some router has always just written.
+constexpr Duration kShortestGap = 8min;
+constexpr Duration kLongestGap = 12min;
+// If every router loses power, admissions grow by the time since the last of them saved the clock.
+constexpr Duration kClockSavedEvery = 15min;
+constexpr size_t kMostFresh = 256;
+constexpr size_t kUsualRecordBytes = 9;
+constexpr size_t kNotWorthReplacing = 16 << 10;
+
+static_assert(sizeof(Second) + kLongestPacked <= store::kMaxEntry);
+
+class Entries {
+ public:
+  Entries(Writer& file, Duration clock) : file_(file) { entry_.u32(clock / 1s); }
+
+  void add(const Record& record) {
+    const size_t before = entry_.size();
+    pack(entry_, preceding_, record);
+    if (entry_.size() <= store::kMaxEntry) return;
+    entry_.truncate(before);
+    finish();
+    add(record);
+  }
+  void finish() {
+    store::write_entry(file_, entry_.bytes());
+    entry_.truncate(sizeof(Second));
+    preceding_ = {};
+  }
+
+ private:
+  Writer& file_;
+  Writer entry_;
+  Preceding preceding_;
+};
+
+}  // namespace
+
+ExpiringFile::ExpiringFile(RecordSet& records, Bytes file)
+    : Watcher(records),
+      records_(records),
+      context_(records.context()),
+      ration_(1.0s / Random(context_.id.value).between(kShortestGap, kLongestGap), kBurst),
+      written_(context_.now),
+      size_(file.size()) {
+  load(file);
+}
+
+void ExpiringFile::load(Bytes file) {
+  const std::vector<Bytes> entries = store::read(file).entries;
+  Second latest = 0;
+  for (const Bytes entry : entries) latest = std::max(latest, Reader(entry).u32());
+  records_.hear_clock(Seconds(latest));
+  loading_ = true;
+  for (const Bytes entry : entries) {
+    if (entry.size() <= sizeof(Second)) continue;
+    records_.merge(entry.subspan(sizeof(Second)));
+    has_records_ = true;
+  }
+  loading_ = false;
+}
+
+void ExpiringFile::on_found(Bytes file) {
+  replace_ = hurried_ = true;
+  load(file);
+}
+
+void ExpiringFile::on_record(const Record& record) {
+  if (!record.expires() || loading_ || replace_) return;
+  fresh_.push_back(record);
+  if (fresh_.size() == kMostFresh) pack_fresh();
+}
+
+// The file is replaced once half of it is outdated. That also bounds what waits for a disk that has failed.
+void ExpiringFile::pack_fresh() {
+  std::ranges::sort(fresh_, {}, &Record::name);
+  Entries entries(unwritten_, records_.clock());
+  for (const Record& record : std::exchange(fresh_, {})) entries.add(record);
+  entries.finish();
+  const size_t needed = records_.expiring() * std::max(kUsualRecordBytes, record_bytes_);
+  if (size_ + unwritten_.size() > 2 * needed + kNotWorthReplacing) replace_ = true;
+}
+
+bool ExpiringFile::may_write() const { return hurried_ || ration_.available(context_.now) >= 1; }
+
+std::optional<ExpiringFile::Write> ExpiringFile::next_write() {
+  if (!may_write()) return std::nullopt;
+  const Time now = context_.now;
+  const size_t count = records_.expiring();
+  const bool clock_due = now - written_ >= (std::exchange(hurried_, false) ? 1s : kClockSavedEvery);
+  if (!has_unwritten() && !(has_records_ && clock_due)) return std::nullopt;
+  ration_.spend(now, 1);
+  written_ = now;
+  has_records_ = count > 0;
+  pack_fresh();
+  Write write{std::exchange(unwritten_, {}).take(),
+              std::exchange(replace_, false) || size_ == 0 || count == 0};
+  if (write.replaces) {
+    write.bytes = whole();
+    record_bytes_ = count >= kMostFresh ? write.bytes.size() / count : 0;
+    size_ = 0;
+  }
+  size_ += write.bytes.size();
+  return write;
+}
+
+Buffer ExpiringFile::whole() const {
+  Writer file;
+  store::write_header(file);
+  Entries entries(file, records_.clock());
+  records_.scan({}, [&](const Record& record) {
+    if (record.expires()) entries.add(record);
+    return true;
+  });
+  entries.finish();
+  return file.take();
+}
+
+}  // namespace tidemesh::records

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "base/token_bucket.hpp"
+#include "records/record_set.hpp"
+
+namespace tidemesh::records {
+
+// Decides what is written to the file of the expiring records, and when. They are many and change all day,
+// so changes are appended, and writes are rationed to spare the flash.
+class ExpiringFile final : RecordSet::Watcher {
+ public:
+  static constexpr size_t kLargest = 32 << 20;
+
+  struct Write {
+    Buffer bytes;
+    bool replaces = false;  // or else they are appended
+  };
+
+  // Merges what the file holds.
+  ExpiringFile(RecordSet& records, Bytes file);
+
+  // Merges a file that has taken its place, or a backup's.
+  void on_found(Bytes file);
+  // The next write is not to wait, as before a stop.
+  void hurry() { hurried_ = true; }
+  // Whether the ration allows one.
+  bool may_write() const;
+  // The last one must have succeeded, or have been ended by on_found().
+  std::optional<Write> next_write();
+  bool has_unwritten() const { return replace_ || !fresh_.empty() || !unwritten_.empty(); }
+  // A file with everything.
+  Buffer whole() const;
+
+ private:
+  void on_record(const Record& record) override;
+  void load(Bytes file);
+  void pack_fresh();
+
+  RecordSet& records_;
+  const Context& context_;
+  TokenBucket ration_;
+  Time written_;               // when the clock last was
+  std::vector<Record> fresh_;  // gathered, since they pack better in order
+  Writer unwritten_;
+  size_t size_;              // of the file
+  size_t record_bytes_ = 0;  // on average, when it was last replaced
+  bool has_records_ = false;
+  bool loading_ = false;
+  bool replace_ = false;
+  bool hurried_ = false;
+};
+
+}  // namespace tidemesh::records

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+// What every router keeps for the whole district. docs/records.md has the rules.
+namespace tidemesh::records {
+
+// A kind that is not listed is kept and passed on like the others. Catch-up sends the lower kinds first.
+enum class Kind : uint8_t { switch_terms = 1, switch_order, ban, admission = 128 };
+
+struct Name {
+  Kind kind{};
+  uint64_t subject = 0;
+  uint32_t number = 0;
+  auto operator<=>(const Name&) const = default;
+};
+
+// A reading of the district's clock.
+using Second = uint32_t;
+
+// Anything longer takes several numbers of one subject.
+inline constexpr size_t kLongestValue = 144;
+inline constexpr size_t kLongestSignature = 64;
+
+struct Record {
+  Name name;
+  uint32_t version = 0;
+  Second ends = 0;  // when every router forgets it, or 0 if it lasts
+  // Makes this a span: its subject's numbers from this one to its own are void for good.
+  std::optional<uint32_t> void_from;
+  std::string value;
+  std::string signature;  // kept and passed on; nothing checks it
+  bool own = false;       // this daemon chose its end; not a part of the record for any other
+
+  bool expires() const { return ends != 0; }
+  // It is kept only so that an old disk cannot bring back what it replaced.
+  bool withdrawn() const { return !expires() && value.empty(); }
+  Name first_name() const { return {name.kind, name.subject, void_from.value_or(name.number)}; }
+  bool operator==(const Record&) const = default;
+};
+
+}  // namespace tidemesh::records

@@ -1,0 +1,104 @@
+#pragma once
+
+#include "core/context.hpp"
+#include "records/packed_records.hpp"
+
+namespace tidemesh::records {
+
+// The records that this router has heard of, and the clock by which they end. Sets that have heard the same
+// are equal, in whatever order they heard it, unless one is full.
+class RecordSet {
+ public:
+  // Is told of each change, for as long as it lives.
+  class Watcher {
+   public:
+    explicit Watcher(RecordSet& records) : watched_(records) { records.watchers_.push_back(this); }
+    Watcher(const Watcher&) = delete;
+    Watcher& operator=(const Watcher&) = delete;
+    virtual ~Watcher() { std::erase(watched_.watchers_, this); }
+    // It may read the set only if the record lasts, and never change it.
+    virtual void on_record(const Record& record) = 0;
+
+   private:
+    RecordSet& watched_;
+  };
+
+  // Each share has its own bounds, so that no use of records can crowd out another.
+  enum Share : uint8_t { withdrawn, switches, bans, admissions, unknown, share_count };
+  struct Amount {
+    size_t records = 0;
+    size_t bytes = 0;  // of values and signatures
+  };
+  // Past these a record is not taken, but for a withdrawn one, for which the oldest is forgotten.
+  static constexpr std::array<Amount, share_count> kMost{
+      {{16384, 1 << 20}, {2048, 128 << 10}, {8192, 1280 << 10}, {400'000, 1 << 20}, {8192, 512 << 10}}};
+
+  // Two sets are compared slot by slot. Records that were made at about the same time end at about the same
+  // time, so slots go by the end, and what a router has missed lies in few of them.
+  static constexpr size_t kSlots = 640;
+  static size_t slot_of(const Record& record);
+
+  explicit RecordSet(Context& context) : context_(context) {}
+
+  const Context& context() const { return context_; }
+
+  // Stands at 0 until some record has been given an end. Then it runs, and jumps to any later reading that
+  // is heard. So it is never ahead of the time that has really passed.
+  Duration clock() const { return epoch_ ? context_.now - *epoch_ : 0s; }
+  std::optional<Time> epoch() const { return epoch_; }
+  void hear_clock(Duration reading);
+  // The reading after that long, rounded up. It starts the clock.
+  Second after(Seconds length);
+
+  // One that no router has used or will use. Each run of a daemon has an id of its own, even on an old disk.
+  Name new_name(Kind kind) { return {kind, context_.id.value, ++names_given_}; }
+  // Higher than any that has been heard.
+  uint32_t next_version() const { return highest_version_ + 1; }
+  // A lasting record in place of any with that name. An empty value withdraws it.
+  void post(const Name& name, std::string value);
+  // Says whether it was news.
+  bool merge(const Record& record);
+  // Another router's or a disk's. False if the bytes are malformed; the records before the fault are taken.
+  bool merge(Bytes packed);
+  // Forgets what has ended. It needs no timer, since nothing is lost if it is late.
+  void poll();
+
+  // The record with that name, or the span that has voided it.
+  std::optional<Record> find(const Name& name) const;
+  // Those that are not withdrawn, in order of name.
+  std::vector<Record> all_of(Kind kind) const;
+  void scan(const Name& from, const std::function<bool(const Record&)>& visit) const {
+    records_.scan(from, visit);
+  }
+  std::vector<Record> lasting() const;
+  // Rises whenever lasting() changes.
+  uint64_t lasting_revision() const { return lasting_revision_; }
+  size_t count(Share share) const { return used_[share].records; }
+  size_t expiring() const { return expiring_; }
+  // Checksums, which are 0 for no records.
+  uint32_t sum() const { return sum_; }
+  uint32_t sum(size_t slot) const { return sums_.empty() ? 0 : sums_[slot]; }
+
+ private:
+  bool take(const Record& record);
+  bool take_span(Record span);
+  bool keep(Record record, bool replaces);
+  void remove(const Record& record);
+  void account(const Record& record, int sign);
+
+  Context& context_;
+  PackedRecords records_;
+  std::vector<Watcher*> watchers_;
+  std::optional<Time> epoch_;
+  Second horizon_ = 0;  // what ends by then has been forgotten
+  std::array<Amount, share_count> used_{};
+  size_t expiring_ = 0;
+  std::map<Kind, size_t> lasting_counts_;
+  uint32_t sum_ = 0;
+  std::vector<uint32_t> sums_;
+  uint32_t names_given_ = 0;
+  uint32_t highest_version_ = 0;
+  uint64_t lasting_revision_ = 0;
+};
+
+}  // namespace tidemesh::records
