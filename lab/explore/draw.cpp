@@ -83,10 +83,8 @@ Scenario draw_scenario(uint64_t seed, uint32_t most_routers, Mix mix) {
   draw_links(scenario, random);
   draw_residents(scenario, random);
   tell_stories(scenario, mix, random);
-  if (mix == Mix::exits) {
-    scenario.nat = true;
-    tell_exits(scenario, random);
-  }
+  scenario.nat = mix == Mix::exits || random.chance(0.8);
+  if (mix == Mix::exits || (mix == Mix::all && random.chance(0.25))) tell_exits(scenario, random);
   return tidy(std::move(scenario));
 }
 

@@ -25,7 +25,7 @@ struct GenerateOptions {
   std::string topology;  // a NetJSON NetworkGraph file, in place of `shape` and `routers`
   bool ipv6 = false;
   std::optional<uint32_t> channel_kbps;
-  bool nat = false;
+  bool nat = true;
   bool wired = false;          // the uplinks lead to one border
   std::optional<double> slow;  // the factor, for every router from time 0
   uint32_t restarts = 0;

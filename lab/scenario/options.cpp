@@ -31,9 +31,8 @@ void add_generate_options(CLI::App& command, GenerateOptions& options) {
   auto* channel =
       command.add_option("--channel-kbps", options.channel_kbps, "Put all links on one channel of this rate")
           ->check(CLI::Range(1, 100'000'000));
-  // Checks `connection_kept`. Off because routers do not yet keep a connection's exit, so every large run
-  // would fail; turn it on to count the resets (journal/nat-in-the-lab.md).
-  command.add_flag("--nat", options.nat, "Give each uplink a provider of its own, with NAT");
+  // For routers that keep no exits, such as 0.4.0, babeld and BIRD. The scenario is otherwise the same.
+  command.add_flag("--nat,!--no-nat", options.nat, "Give each uplink a provider of its own, with NAT (on)");
   // Shortens far roams, and no connection can change its exit. Off because the district then hangs on one
   // router; turn it on to judge a district that is built so (journal/nat-in-the-lab.md).
   command.add_flag("--wired", options.wired, "Wire the uplinks to one border")->excludes(channel);
