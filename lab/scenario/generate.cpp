@@ -6,6 +6,7 @@
 #include <deque>
 #include <utility>
 
+#include "babel/speaker.hpp"
 #include "core/settings.hpp"
 #include "scenario/crowd.hpp"
 #include "scenario/district.hpp"
@@ -81,6 +82,10 @@ std::vector<LinkIndex> wire_to_one_border(Scenario& scenario) {
     wires.push_back(scenario.links.size());
     scenario.links.push_back({.ends = {router, border}, .kbps = 100'000, .jitter = 0ms});
   }
+  // A router of the lab has one mesh interface.
+  if (wires.size() > babel::kMaxNeighboursOnInterface)
+    throw BadInput(fmt::format("--wired takes {} uplinks at most, and this district has {}",
+                               babel::kMaxNeighboursOnInterface, wires.size()));
   const auto [west, east] = std::ranges::minmax(scenario.routers, {}, &RouterSpec::x);
   const double inland = std::ranges::max(scenario.routers, {}, &RouterSpec::y).y + 100;
   scenario.routers.push_back({.id = border, .x = (west.x + east.x) / 2, .y = inland, .uplink = true});
