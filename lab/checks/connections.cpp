@@ -65,8 +65,10 @@ class Life {
       inquiry_.violate(Check::connection_kept, event.t, "{} was ended at {}", name(),
                        inquiry_.router(event.router));
     } else {
-      inquiry_.violate(Check::connection_kept, event.t, "{} was reset, since a packet left by {}", name(),
-                       event.router == exit() ? "another of its ports" : inquiry_.router(event.router));
+      inquiry_.violate(
+          Check::connection_kept, event.t, "{} was reset, since a packet left by {}{}", name(),
+          event.router == exit() ? "another of its ports" : inquiry_.router(event.router),
+          timeline_.heard_of(exit(), event.t)[event.router] ? "" : ", which had never heard of that border");
     }
     opening_ = nullptr;
   }

@@ -8,6 +8,7 @@
 #include "explore/exits.hpp"
 #include "scenario/district.hpp"
 #include "scenario/tidy.hpp"
+#include "scenario/truth.hpp"
 
 namespace tidemesh::lab {
 namespace {
@@ -63,6 +64,13 @@ void draw_residents(Scenario& scenario, Random& random) {
   }
 }
 
+bool begins_whole(const Scenario& scenario) {
+  const Truth truth(scenario);
+  std::set<RouterIndex> fragments{kNone};
+  for (const RouterIndex router : all_routers(scenario)) fragments.insert(truth.fragment(router));
+  return fragments.size() <= 2;
+}
+
 }  // namespace
 
 Scenario draw_scenario(uint64_t seed, uint32_t most_routers, Mix mix) {
@@ -83,7 +91,8 @@ Scenario draw_scenario(uint64_t seed, uint32_t most_routers, Mix mix) {
   draw_links(scenario, random);
   draw_residents(scenario, random);
   tell_stories(scenario, mix, random);
-  scenario.nat = mix == Mix::exits || random.chance(0.8);
+  // Routers that have never heard of a border cannot tell its calls from new ones (docs/known-issues.md).
+  scenario.nat = (mix == Mix::exits || random.chance(0.8)) && begins_whole(scenario);
   if (mix == Mix::exits || (mix == Mix::all && random.chance(0.25))) tell_exits(scenario, random);
   return tidy(std::move(scenario));
 }

@@ -190,7 +190,7 @@ void add_explore_options(CLI::App& command, ExploreOptions& options) {
   // change to exits or borders (journal/nat-in-the-lab.md).
   command.add_flag_callback(
       "--exits", [&options] { options.mix = Mix::exits; },
-      "Give every district NAT, calls, downloads, and faults of borders and providers");
+      "Give every district calls, downloads, and faults of borders and providers");
   add_routes_option(
       command, [&options](RouteMode mode) { options.routes = mode; }, "plain for every fourth seed");
   command.add_option("--out", options.out, "The folder for shrunk failures");

@@ -11,7 +11,7 @@ enum class Mix : uint8_t {
   sleepers,   // those, and phones fall asleep soon after they arrive
   slow,       // every story, over slow links, and often with a crowd
   delays,  // late endings, stuck saves, old confirmations and stopped clocks, in longer runs and wider pools
-  exits,   // every story, always with NAT, connections, and faults of borders and providers
+  exits,   // every story, always with connections, and faults of borders and providers
 };
 
 inline bool tight(Mix mix) { return mix == Mix::conflicts || mix == Mix::sleepers; }
