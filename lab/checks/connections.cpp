@@ -43,6 +43,14 @@ class Life {
   bool in_reach(Duration t) const { return timeline_.together(exit(), place(t), t, t); }
   bool works(Duration t) const { return in_reach(t) && timeline_.has_provider(exit(), t, t); }
 
+  // A border cannot be sure that its provider is dead, so the last way out keeps its connections.
+  bool last_resort(Duration t) const {
+    return in_reach(t) && !works(t) &&
+           std::ranges::none_of(all_routers(inquiry_.scenario), [&](RouterIndex other) {
+             return timeline_.has_provider(other, t, t) && timeline_.bound(other, exit(), t);
+           });
+  }
+
   // At some moment from `from` to `to`.
   bool long_out_of_reach(Duration from, Duration to) const {
     Duration reached = std::max(opening_->t, from - kExitPatience) - kLook;
@@ -77,7 +85,7 @@ class Life {
   bool same_wait(const ConnectionEvent& event) const {
     if (wait_ == nullptr || wait_->t - wait_->silence != event.t - event.silence) return false;
     for (Duration t = wait_->t; t <= event.t; t += kLook) {
-      if (works(t) != works(event.t) || !timeline_.settled(place(t), t, t)) return false;
+      if (works(t) != works(event.t) || last_resort(t) || !timeline_.settled(place(t), t, t)) return false;
     }
     return !address_doubted(event);
   }

@@ -50,8 +50,9 @@ TEST(ConnectionKept, TakesNoExcuseFromAFaultThatTheConnectionOutlived) {
 
 // Phone 0's connection by router 0 last worked at t=5, and the phone goes on sending each second until
 // `last`.
-uint64_t violations_of_a_wait(std::string_view faults, Duration last) {
+uint64_t violations_of_a_wait(std::string_view faults, Duration last, bool second_border = true) {
   Trial trial(4, faults);
+  trial.scenario.routers[3].uplink = second_border;
   trial.stands(-10s, 0, 2);
   trial.acks(-9s, 0, 2);
   trial.record.connections = {{1s, Kind::opened, 0}};
@@ -66,6 +67,8 @@ TEST(ConnectionKept, IsBrokenIfAConnectionThatHangsIsNotEnded) {
     EXPECT_EQ(violations_of_a_wait(fault, 47s), 1);
   }
   EXPECT_EQ(violations_of_a_wait(split(5, 20, 0) + "\n" + split(20.5, 59, 0), 58s), 0);
+  EXPECT_EQ(violations_of_a_wait(split(5, 59, 0), 58s, false), 1);
+  EXPECT_EQ(violations_of_a_wait(provider(5, false), 58s, false), 0);
 }
 
 // Routers 0 and 3 are uplinks. Phone 0, at router 1, sends to the internet from t=10 until a probe gets out.
