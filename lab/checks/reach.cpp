@@ -69,7 +69,14 @@ class Stretch {
       return steady ? std::vector{inquiry_.ledger.stay_at(series_.peer, t)->router}
                     : std::vector<RouterIndex>();
     }
-    return probe.exit != kNone ? std::vector{probe.exit} : near_uplinks(t);
+    if (probe.exit == kNone) return near_uplinks(t);
+    // One that has not worked since its border lost power is forfeit, and `connection_kept` sees to its end.
+    Duration worked = kLongAgo;
+    for (const Probe& earlier : std::span(series_.probes.data(), &probe)) {
+      if (earlier.arrived != kLost) worked = earlier.sent;
+    }
+    return inquiry_.timeline.lost_power(probe.exit, worked, t) ? std::vector<RouterIndex>()
+                                                               : std::vector{probe.exit};
   }
 
   // The mesh may choose any that is nearly as near as the nearest that works.

@@ -17,8 +17,10 @@ constexpr size_t kSnapLength = 64;
 constexpr uint8_t kLeastRaisedTtl = 32;
 // No daemon is woken more finely than this.
 constexpr Duration kLeastSleep = 100us;
-// The longest that os::UplinkVerdict takes to give up a silent provider, and to trust it again.
+// The longest that os::UplinkVerdict takes to doubt a dead provider, to call it silent, and to trust it
+// again.
 constexpr Duration kProviderMissed = 750ms;
+constexpr Duration kProviderSilent = 1950ms;
 constexpr Duration kProviderProven = 1200ms;
 
 bool for_daemon(const Packet& packet) {
@@ -80,7 +82,11 @@ void Machine::wake(Time now) {
     world_.transmit(now, index_, std::get<Port>(outbox_.front()), std::get<Buffer>(outbox_.front()));
   if (upstream_known_at_ <= now) {
     upstream_known_at_ = kNever;
-    tell([this] { daemon_->on_uplink(daemon_clock(), upstream_); });
+    tell([this, found = upstream_] { daemon_->on_uplink(daemon_clock(), found); });
+    if (upstream_ == Upstream::doubtful) {
+      upstream_.v4_silent = upstream_.v6_silent = true;
+      world_.wake_at(upstream_known_at_ = now + kProviderSilent - kProviderMissed, index_, 0);
+    }
   }
   if (exit_at_ <= now && !paused_) {
     stop();

@@ -94,7 +94,7 @@ class Machine : Host {
   Duration clock_offset_{};
   bool powered_ = false;
   bool radio_up_ = true;
-  Upstream upstream_ = Upstream::working;
+  Upstreams upstream_ = Upstream::working;
   Time upstream_known_at_ = kNever;  // when the daemon's checks will have found it out
   bool paused_ = false;
   bool phones_last_ = false;                           // in this pause

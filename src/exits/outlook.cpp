@@ -24,7 +24,7 @@ bool Outlook::update() {
   for (auto& [exit, known] : known_) {
     const mesh::Borders::Entry* entry = borders_.find(exit);
     if (entry == nullptr || !entry->anchor) known.lost = std::min(known.lost, now);
-    const std::array serves{borders_.serves(exit, false), borders_.serves(exit, true)};
+    const std::array serves{keeps(exit, false), keeps(exit, true)};
     changed = std::exchange(known.serves, serves) != serves || changed;
   }
   const Time oldest = known_.size() > 2 * mesh::kMaxBorders ? now : now - kRemembered;
@@ -41,6 +41,12 @@ bool Outlook::binds(bool v4) const {
 bool Outlook::binds(bool v4, ExitId exit) const {
   const auto found = known_.find(exit);
   return found != known_.end() ? v4 && found->second.translates : binds(v4);
+}
+
+bool Outlook::keeps(ExitId exit, bool v4) const {
+  const auto state = [&](ExitId border) { return borders_.find(border)->upstream.of(v4); };
+  return borders_.serves(exit, v4) &&
+         (binds(v4, exit) || state(exit) >= state(borders_.best(v4).value_or(exit)));
 }
 
 bool Outlook::divided() const {

@@ -19,6 +19,8 @@ class Outlook {
   // A flow of that family may be reset if it leaves by another exit than its own, or than that one.
   bool binds(bool v4) const;
   bool binds(bool v4, ExitId exit) const;
+  // The exit is fit for the flows that it has. One that it does not bind leaves at the first doubt.
+  bool keeps(ExitId exit, bool v4) const;
   // A phone may have been in another fragment, unseen: some border is out of reach, or was until lately.
   bool divided() const;
 

@@ -22,7 +22,7 @@ Time Waits::judge(std::span<Flow> flows, const Outlook& outlook, Time now) {
   std::map<uint32_t, Time> still;
   Time next = kNever;
   for (Flow& flow : flows) {
-    const bool lost = flow.exit ? !outlook.borders().serves(*flow.exit, flow.v4())
+    const bool lost = flow.exit ? !outlook.keeps(*flow.exit, flow.v4())
                                 : flow.state != Flow::State::open && outlook.wraps();
     flow.state = Flow::State::open;
     if (!lost) continue;
