@@ -17,7 +17,7 @@ most ways. arm64 moved to the run before a release, which saves CI about 40 core
 
 ## Size
 
-The aim was 1.5 MB, and was narrowly missed: 1.51 MB for arm64 and 1.58 MB for MIPS. For MIPS, compressed by gzip:
+The aim was 1.5 MB, and was narrowly missed: 1.54 MB for arm64 and 1.61 MB for MIPS. For MIPS, compressed by gzip:
 
 | Change | Gain alone |
 |---|---|
