@@ -57,7 +57,8 @@ int run(Options options) {
   }
   if (command == "find") options.request["exits"] = true;
   // Names may have to be gathered, which a script that reads ids does not need.
-  if (!options.json && (command == "routes" || command == "leases" || command == "find"))
+  if (!options.json &&
+      (command == "routes" || command == "leases" || command == "find" || command == "trace"))
     options.request["names"] = true;
   std::vector<Json> lines;
   shell::ask(shell::reach_daemon(options.socket), options.request, [&](Json line) {

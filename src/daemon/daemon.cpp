@@ -116,6 +116,9 @@ void Daemon::make_router(Buffer leases) {
                     [this](Mac phone, bool banned) { enforce_ban(phone, banned); });
   garden_.emplace(kernel_, router_->admin(os::now()));
   router_->admin(os::now()).installation.access_up = [this] { return access_up_ == true; };
+  router_->admin(os::now()).installation.uplink_kbps = [this] {
+    return std::pair(rate_in_.kbps(), rate_out_.kbps());
+  };
   control_->serve({&*router_, &*commands_, [this] { return status(); }});
   interfaces_.set_outbound(admin::outbound_addresses(config_.settings.pool, hardware_));
   if (const auto& prefix = config_.settings.management)
@@ -218,7 +221,11 @@ bool Daemon::run() {
 Time Daemon::poll() {
   const Time now = os::now();
   Time due = std::min({stop_at_, now + kRoutineWait, interfaces_.poll(now)});
-  if (uplink_) due = std::min(due, uplink_->poll(now));
+  if (uplink_) {
+    due = std::min(due, uplink_->poll(now));
+    rate_in_.sample(now, kernel_.programs.tables().bytes_in);
+    rate_out_.sample(now, kernel_.programs.tables().bytes_out);
+  }
   due = std::min(due, access_points_.poll(now));
   due = std::min(due, router_->poll(os::now()));
   garden_->poll();

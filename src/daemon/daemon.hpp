@@ -10,6 +10,7 @@
 #include "linux/guesses.hpp"
 #include "linux/kernel/alerts.hpp"
 #include "linux/mesh_socket.hpp"
+#include "linux/rate_meter.hpp"
 #include "linux/replayer.hpp"
 #include "linux/store_file.hpp"
 
@@ -84,6 +85,8 @@ class Daemon final : Host, os::Interfaces::Listener {
   std::optional<os::AccessSocket> access_;
   os::Replayer replayer_{kernel_};
   std::optional<os::Uplink> uplink_;
+  os::RateMeter rate_in_;
+  os::RateMeter rate_out_;
   os::AccessPoints access_points_;
   std::optional<bool> access_up_;  // as last logged
   uint64_t unsent_mesh_ = 0;

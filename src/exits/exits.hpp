@@ -42,6 +42,7 @@ class Exits {
   std::optional<Mac> phone_at(Ipv4 address) const;
   Canvass& canvass() { return canvass_; }
   Ledger& ledger() { return ledger_; }
+  bool wraps() const { return outlook_.wraps(); }
   Ledger::Carried carried() const { return ledger_.carried(); }
 
  private:

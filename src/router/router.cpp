@@ -15,7 +15,13 @@ Router::Router(Settings settings, Host& host, const Boot& boot, Time now)
       .settled = [this] { return parts_->readiness.settled(); },
       .seats = [this] { return parts_->store.routers(); },
       .hosts = [this](Mac phone, Ipv4 address) { return parts_->presence.hosts(phone, address); },
-      .routed = [this](Ipv4 address) { return parts_->table.location(address).known(); }};
+      .routed = [this](Ipv4 address) { return parts_->table.location(address).known(); },
+      .wraps = [this] { return parts_->exits.wraps(); },
+      .let_out =
+          [this] {
+            const auto [phones, flows] = parts_->exits.carried();
+            return admin::Load{static_cast<uint32_t>(phones), static_cast<uint32_t>(flows)};
+          }};
 }
 
 Router::~Router() = default;

@@ -3,9 +3,11 @@
     server - west - r0 - r1 - r2 - r3 - east - (server again)
 """
 
-from rig import BUILD, Link, Network, Node, Phone, Router, wait_for
+from rig import BUILD, Link, Network, Node, Phone, Router, Transfer, wait_for
 from rig.border import SERVER, add_border, add_internet
+from rig.browser import chromium
 from test_health import assert_alerts, scrape
+from test_live_map import search, wait_for_text
 
 
 def street(net: Network) -> tuple[Node, list[Router], Phone]:
@@ -43,3 +45,25 @@ def test_each_router_names_its_nearest_working_border_and_an_alert_rings_for_the
     wait_for("the other border", lambda: str(desk.ctl("status")["exit_ipv4"]["name"]) == "east")
     assert "east: 0 connections, and new ones" in desk.run(BUILD / "tidemeshctl", "find", phone.mac)
     assert_alerts(net.folder, before, scrape(west, routers[-1]), {"UplinkFailed", "LastBorder"})
+
+
+def test_the_tools_follow_a_download_to_the_border_that_its_phone_has_walked_away_from(net: Network) -> None:
+    server, routers, phone = street(net)
+    west, desk, east = routers[0], routers[2], routers[-1]
+    with Transfer(server, SERVER, phone) as download:
+        phone.roam(routers[-2])
+        download.wait_for_progress("the roam")
+        assert way_out(desk, phone) == ["r3", "r2", "r1", "r0", "west"]
+        wait_for("a rate", lambda: 1000 < int(west.ctl("status")["carries"]["kbps_in"]) < 2500)
+        carried = {row["name"]: row["carries"]["connections"] for row in desk.ctl("routers") if row["carries"]}
+        assert carried == {"west": 1, "east": 0}
+        exits = desk.ctl("find", phone.address)[0]["exits"]
+        assert [(use["name"], use["connections"], use["takes_new"]) for use in exits] == [
+            ("west", 1, False), ("east", 0, True)]
+        assert "\ntidemesh_uplink_phones 1\n" in west.ctl("metrics")["text"]
+        assert "\ntidemesh_uplink_phones 0\n" in east.ctl("metrics")["text"]
+        with west.inside(), chromium() as browser:
+            browser.get("http://127.0.0.1:9642/")
+            wait_for_text(browser, "borders", "west: 1 phone, ")
+            search(browser, "r2", "exit east")
+            search(browser, phone.mac, "leaves by west (1 connection) and east (0 connections, and new ones)")
