@@ -21,4 +21,4 @@ A router names its features in its Identity. The field is left out while it is 0
 0.4.0 wrote each ban twice, once for 0.3.0, and guessed on the way forward what that release had done with it. Both ways in which a lifted ban could return came from there. The file now has only today's form, which 0.4.0 reads too, so a failed upgrade can fall back.
 The readers of both older forms stay. In a file that went back to 0.3.0, that release's record of a phone is simply the last word. Writer and guesses were 215 lines, and the readers are 65.
 
-Bans and keyed notices are still two structures in one message. Merging them was put off until admissions give the sizes: 250,000 expiring records need an exchange of differences, where today a mismatch sends all.
+Bans and keyed notices stayed two structures until admissions gave the sizes. [They are now one](records.md).

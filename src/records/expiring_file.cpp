@@ -15,6 +15,8 @@ constexpr Duration kShortestGap = 8min;
 constexpr Duration kLongestGap = 12min;
 // If every router loses power, admissions grow by the time since the last of them saved the clock.
 constexpr Duration kClockSavedEvery = 15min;
+// One of this size wastes little of the flash, and would waste memory if it waited.
+constexpr size_t kLargeWrite = 64 << 10;
 constexpr size_t kMostFresh = 256;
 constexpr size_t kUsualRecordBytes = 9;
 constexpr size_t kNotWorthReplacing = 16 << 10;
@@ -82,17 +84,22 @@ void ExpiringFile::on_record(const Record& record) {
   if (fresh_.size() == kMostFresh) pack_fresh();
 }
 
+size_t ExpiringFile::needed_bytes() const {
+  return records_.expiring() * std::max(kUsualRecordBytes, record_bytes_);
+}
+
 // The file is replaced once half of it is outdated. That also bounds what waits for a disk that has failed.
 void ExpiringFile::pack_fresh() {
   std::ranges::sort(fresh_, {}, &Record::name);
   Entries entries(unwritten_, records_.clock());
   for (const Record& record : std::exchange(fresh_, {})) entries.add(record);
   entries.finish();
-  const size_t needed = records_.expiring() * std::max(kUsualRecordBytes, record_bytes_);
-  if (size_ + unwritten_.size() > 2 * needed + kNotWorthReplacing) replace_ = true;
+  if (size_ + unwritten_.size() > 2 * needed_bytes() + kNotWorthReplacing) replace_ = true;
 }
 
-bool ExpiringFile::may_write() const { return hurried_ || ration_.available(context_.now) >= 1; }
+bool ExpiringFile::may_write() const {
+  return hurried_ || unwritten_.size() >= kLargeWrite || ration_.available(context_.now) >= 1;
+}
 
 std::optional<ExpiringFile::Write> ExpiringFile::next_write() {
   if (!may_write()) return std::nullopt;
@@ -100,7 +107,7 @@ std::optional<ExpiringFile::Write> ExpiringFile::next_write() {
   const size_t count = records_.expiring();
   const bool clock_due = now - written_ >= (std::exchange(hurried_, false) ? 1s : kClockSavedEvery);
   if (!has_unwritten() && !(has_records_ && clock_due)) return std::nullopt;
-  ration_.spend(now, 1);
+  ration_.try_spend(now);
   written_ = now;
   has_records_ = count > 0;
   pack_fresh();
@@ -117,6 +124,7 @@ std::optional<ExpiringFile::Write> ExpiringFile::next_write() {
 
 Buffer ExpiringFile::whole() const {
   Writer file;
+  file.zeros(needed_bytes()).clear();  // or as it grew, it would be in memory twice
   store::write_header(file);
   Entries entries(file, records_.clock());
   records_.scan({}, [&](const Record& record) {

@@ -34,6 +34,7 @@ class ExpiringFile final : RecordSet::Watcher {
  private:
   void on_record(const Record& record) override;
   void load(Bytes file);
+  size_t needed_bytes() const;
   void pack_fresh();
 
   RecordSet& records_;

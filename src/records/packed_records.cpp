@@ -5,25 +5,26 @@ namespace {
 
 // A lookup reads half a block, and each block costs about 110 bytes beside its records.
 constexpr size_t kLargestBlock = 768;
-
-std::vector<Record> unpack_all(Bytes packed) {
-  std::vector<Record> records;
-  for (Unpacker in(packed); const Record* record = in.next();) records.push_back(*record);
-  return records;
-}
+static_assert(kLargestBlock > 2 * kLongestPacked, "each half of a block must hold a record");
 
 }  // namespace
 
-PackedRecords::Block PackedRecords::block_of(std::span<const Record> records) {
-  Writer out;
-  Preceding preceding;
-  Second earliest = kNoEnd;
-  for (const Record& record : records) {
-    pack(out, preceding, record);
-    if (record.expires()) earliest = std::min(earliest, record.ends);
+class PackedRecords::Builder {
+ public:
+  void add(const Record& record) {
+    pack(out_, preceding_, record);
+    if (record.expires()) earliest_ = std::min(earliest_, record.ends);
   }
-  return {{out.bytes().begin(), out.bytes().end()}, earliest};
-}
+  void add_rest(Unpacker in) {
+    while (const Record* record = in.next()) add(*record);
+  }
+  Block block() const { return {{out_.bytes().begin(), out_.bytes().end()}, earliest_}; }
+
+ private:
+  Writer out_;
+  Preceding preceding_;
+  Second earliest_ = kNoEnd;
+};
 
 void PackedRecords::scan(const Name& from, const std::function<bool(const Record&)>& visit) const {
   auto block = blocks_.upper_bound(from);
@@ -65,10 +66,13 @@ void PackedRecords::splice(const Name& name, const Record* replacement) {
   } else if (out.size() <= kLargestBlock) {
     block.packed = Buffer(out.bytes().begin(), out.bytes().end());  // with no spare capacity
   } else {
-    const std::vector<Record> all = unpack_all(out.bytes());
-    const size_t half = all.size() / 2;
-    block = block_of(std::span(all).first(half));
-    blocks_[all[half].name] = block_of(std::span(all).subspan(half));
+    Unpacker all(out.bytes());
+    Builder lower;
+    while (all.bytes_left() > out.size() / 2) lower.add(*all.next());
+    block = lower.block();
+    Builder upper;
+    upper.add_rest(all);
+    blocks_[all.next()->name] = upper.block();
   }
 }
 
@@ -79,22 +83,27 @@ void PackedRecords::revise(Second ending_by, const std::function<bool(Record&)>&
       ++place;
       continue;
     }
-    std::vector<Record> kept;
-    for (Record& record : unpack_all(block.packed)) {
-      if (!record.expires() || record.ends > ending_by || keep(record)) kept.push_back(std::move(record));
-    }
-    block = block_of(kept);
-    // Blocks that have shrunk are joined, so that memory follows the records down.
-    if (!kept.empty() && place != blocks_.begin()) {
-      Block& earlier = std::prev(place)->second;
-      if (earlier.packed.size() + block.packed.size() <= kLargestBlock * 3 / 4) {
-        std::vector<Record> both = unpack_all(earlier.packed);
-        both.insert(both.end(), kept.begin(), kept.end());
-        earlier = block_of(both);
-        kept.clear();
+    Builder kept;
+    for (Unpacker in(block.packed); const Record* record = in.next();) {
+      if (!record->expires() || record->ends > ending_by) {
+        kept.add(*record);
+      } else if (Record revised = *record; keep(revised)) {
+        kept.add(revised);
       }
     }
-    place = kept.empty() ? blocks_.erase(place) : std::next(place);
+    block = kept.block();
+    // Blocks that have shrunk are joined, so that memory follows the records down.
+    if (!block.packed.empty() && place != blocks_.begin()) {
+      Block& earlier = std::prev(place)->second;
+      if (earlier.packed.size() + block.packed.size() <= kLargestBlock * 3 / 4) {
+        Builder both;
+        both.add_rest(Unpacker(earlier.packed));
+        both.add_rest(Unpacker(block.packed));
+        earlier = both.block();
+        block = {};
+      }
+    }
+    place = block.packed.empty() ? blocks_.erase(place) : std::next(place);
   }
 }
 

@@ -26,8 +26,8 @@ class PackedRecords {
   };
   // No record of a block is below its key.
   using Blocks = std::map<Name, Block>;
+  class Builder;
 
-  static Block block_of(std::span<const Record> records);
   void splice(const Name& name, const Record* replacement);
 
   Blocks blocks_;

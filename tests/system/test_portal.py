@@ -145,13 +145,36 @@ def test_a_connection_waits_out_the_time_between_two_admissions(net: Network) ->
     accept(phone)
     wait_for("the admission", lambda: is_online(phone))
     with Transfer(server, SERVER, phone) as download:
+        download.wait_for_progress("the first admission")
         border.ctl("unadmit", phone.address)
         wait_for("the end", lambda: is_captive(phone))
         assert ask_api(phone)["captive"]
-        received = download.received
-        holds_for("the download stands still", lambda: download.received == received, 1)
+        # The server may still send what is in its buffer of 64 kB, but hears no acknowledgement.
+        most = download.received + 100_000
+        holds_for("the download stands still", lambda: download.received < most, 2)
         accept(phone, "-6")
         download.wait_for_progress("the second admission")
+
+
+def test_terms_accepted_at_one_border_hold_at_another(net: Network) -> None:
+    server = add_internet(net)
+    serve_news(server)
+    page = f"http://{PORTAL}/"
+    west, east = lamps = net.line(2, portal_page=page)
+    borders = [add_border(net, server, f"border{n}", n, portal_page=page, open_ports=[80]) for n in [1, 3]]
+    for border, lamp in zip(borders, lamps):
+        serve_portal(border)
+        net.link(border, lamp)
+    net.start(*borders, *lamps)
+    phone = net.phone("phone", west)
+    phone.lease(renew=True)
+    assert fetch(phone, SITES[0]) == page
+    assert wait_for("the page", lambda: fetch(phone, "-d", "", page + "accept.cgi")) == page + "welcome.html"
+    wait_for("the admission to spread", lambda: all(admitted_at(border) for border in borders))
+    net.links[0].cut()
+    phone.roam(east)
+    assert NEWS in wait_for("the news", lambda: fetch(phone, SITES[0]))
+    assert '"captive":false' in fetch(phone, page + "api.cgi")
 
 
 def test_an_old_disk_brings_back_no_admission_that_has_ended(net: Network) -> None:
