@@ -42,7 +42,7 @@ the route to it says so. Three rules came from thinking about what could stay fo
 | The border loses power: the last router within 10 hops | 181 idle routers in virtual time, 12 seeds | median 0.82 s, worst 0.95 |
 | The same, within 60 hops | The same | median 1.15 s, worst 1.51 |
 
-The election took over 5 s for each.
+The election waited 5 s by design. In a simulated `rush` of 300 routers with six borders, `connection_kept` held while two of them lost power, and while two lost their providers.
 
 ## Doubt, and loss
 
