@@ -13,7 +13,8 @@ from typing import Any
 import pytest
 
 from rig import BUILD, POOL, Network, Node, Phone, Router, Transfer, holds_for, wait_for
-from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
+from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet, wait_for_state
+from rig.providers import Providers, calling
 from rig.switching import HELD, crash, install, restart_after_switch, running, start_as_it_is, tidemeshd
 
 OLD = BUILD / "last-release"
@@ -124,6 +125,35 @@ def test_no_address_ban_history_or_connection_is_lost_and_a_router_that_was_off_
     for router in everyone:
         assert holders(router) == held
         assert [(ban["phone"], ban["note"]) for ban in router.ctl("bans")] == [(PEST, "spam")]
+
+
+@pytest.mark.long
+def test_connections_stay_with_the_active_border_though_the_standby_is_preferred(net: Network) -> None:
+    district = Providers(net)
+    preferred, _, active = district.borders
+    for border, preference in zip(district.borders, [200, 50, 100]):
+        border.settings["uplink_preference"] = preference
+        border.run("nft", "-f", OLD / "source/packaging/border.nft")
+    for router in district.routers:
+        install_old(router)
+    net.start(*district.routers[1:])
+    wait_for_state(active)
+    preferred.start()
+    wait_for_state(preferred, "standby")
+    phone = net.phone("phone", district.lamps[0])
+    phone.lease()
+    phone.wait_to_ping(SERVER)
+    for router in district.routers:
+        stage_this_release(router)
+    wait_for("all to be ready", lambda: [row["staged"] for row in old_ctl(active, "routers")] == ["next"] * 6)
+    with Transfer(district.server, SERVER, phone) as download, calling(district.server, SERVER, phone) as call:
+        assert download.client_seen_as == call.client_seen_as == district.public_address(active)
+        old_ctl(active, "switch", "next")
+        restart_after_switch(*district.routers)
+        net.settle(*district.routers)
+        district.wait_for_exit(phone, preferred)
+        download.wait_for_progress("the switch")
+        call.wait_for_progress("the switch")
 
 
 @pytest.mark.long
