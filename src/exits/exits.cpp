@@ -135,7 +135,16 @@ void Exits::on_message(RouterId /*from*/, const HandFlows& handed) {
   if (found == guests_.end()) return;
   Guest& guest = found->second;
   const bool completes = !guest.vouched && handed.complete_at > guest.old_version;
-  if (completes) guest.complete = guest.vouched = true;
+  if (completes) {
+    guest.complete = guest.vouched = true;
+    // What is left here of an earlier visit, and is not among these, has ended since.
+    std::vector<Flow> ended = forwarding_.flows(FlowSide::hosted, guest.address);
+    std::erase_if(ended, [&](const Flow& flow) {
+      return flow.idle < context_.now - guest.arrived + 2s || find(handed.flows, flow.fingerprint) != nullptr;
+    });
+    for (Flow& flow : ended) flow.idle = 24h;
+    if (!ended.empty()) forwarding_.bind_flows(guest.address, ended, false);
+  }
   review(guest, heard(handed.flows));
   // The phone has outrun its flows.
   if (completes && guest.heir) hand(guest, guest.heir->router);

@@ -11,14 +11,11 @@ import pytest
 
 from rig import GATEWAY, Capture, Network, Node, Phone, Router, wait_for
 from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
+from rig.providers import family_of as family_of
 from test_forwarding import tunnel
 
 GATEWAY6 = "2001:db8:0:1::1"
 CLOSED, OPEN = 22, 8080
-
-
-def family_of(address: str) -> int:
-    return socket.AF_INET6 if ":" in address else socket.AF_INET
 
 
 @contextlib.contextmanager
