@@ -90,8 +90,10 @@ INLINE Snag steer_at_hub(__sk_buff* frame, Packet& packet, Hop& hop) {
   }
   const __u32 owner = owner_of(packet, packet.source);
   if (owner == 0) return Snag::none;
-  // A guess may be sent again just as its phone leaves.
-  if (!is_hosted(owner)) return frame->ingress_ifindex == 0 ? Snag::exit_awaited : Snag::none;
+  // A guess may be sent again just as its phone leaves. And as the next daemon takes over, its access_in
+  // passes on the packets of phones that have come since this one ended.
+  const __u32 from = frame->ingress_ifindex;
+  if (!is_hosted(owner)) return from == 0 || from == tables.access ? Snag::exit_awaited : Snag::none;
   __u32 fingerprint;
   const Course course = course_of(frame, packet, owner, fingerprint);
   if (course.action == Course::end) return Snag::exit_lost;
