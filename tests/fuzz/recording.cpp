@@ -94,7 +94,7 @@ Buffer arrive(uint16_t number, uint32_t index) { return arp(1, phone(number), ad
 
 Recording record(Mode mode) {
   Mesh mesh(mode);
-  mesh.apply(5, {.kind = Step::Kind::uplink, .who = 1});
+  for (const uint8_t border : {0, 5}) mesh.apply(border, {.kind = Step::Kind::uplink, .who = 1});
   mesh.run_until(0, [](const Router& router) { return router.status().ready; });
   mesh.run(1s);
 
@@ -119,6 +119,16 @@ Recording record(Mode mode) {
     mesh.hear(router, arrive(3, 13));
     mesh.hear(router, arp(1, mac, address(13), address(14)));
   }
+
+  // Router 0 asks the other border about a TCP connection that nobody knows, and is asked in turn.
+  mesh.apply(0, {.kind = Step::Kind::guess, .who = 10, .bytes = {11}});
+  mesh.apply(4, {.kind = Step::Kind::guess, .who = 14, .bytes = {11}});
+  mesh.run(300ms);
+  // It misses a handover, and so is asked for that phone's flows.
+  for (const uint8_t neighbour : {1, 2}) mesh.link(0, neighbour, false);
+  mesh.hear(1, arrive(3, 13));
+  for (const uint8_t neighbour : {1, 2}) mesh.link(0, neighbour, true);
+  mesh.run(1s);
 
   // The operator's messages, to and from router 0.
   for (const uint8_t router : {0, 4}) {

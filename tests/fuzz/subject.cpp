@@ -5,6 +5,7 @@
 
 #include "admin/admin.hpp"
 #include "babel/wire.hpp"
+#include "linux/bpf/flows.hpp"
 #include "records/admissions.hpp"
 #include "support/phone_frames.hpp"
 
@@ -79,6 +80,9 @@ void Subject::apply(const Step& step) {
     case Step::Kind::order:
       order(step);
       break;
+    case Step::Kind::guess:
+      router_.on_unsure_packet(now_, {pool_.at(step.who), Reader(step.bytes).u8(), std::nullopt, step.bytes});
+      break;
     default:
       return advance(step.who * 100ms);
   }
@@ -152,6 +156,18 @@ void Subject::route_anchor(Anchor anchor, const std::optional<NextHop>& /*via*/)
 
 void Subject::route_prefix(const Prefix& prefix, const std::optional<NextHop>& /*via*/) {
   assert(parse_prefix(to_string(prefix)) == prefix);
+}
+
+// Every phone has the same few, so that each message about flows has some to garble.
+std::vector<Flow> Subject::flows(FlowSide /*side*/, Ipv4 /*address*/) {
+  return {{.fingerprint = 1, .exit = 1}, {.fingerprint = 5, .exit = 2, .idle = 30s}, {.fingerprint = 7}};
+}
+
+void Subject::bind_flows(Ipv4 /*address*/, std::span<const Flow> flows, bool /*complete*/) {
+  assert(std::ranges::all_of(flows, [](const Flow& flow) {
+    return flow.fingerprint < bpf::kFingerprints && flow.exit.value_or(0) < bpf::kExit && flow.idle >= 0s &&
+           flow.state <= Flow::State::ended;
+  }));
 }
 
 }  // namespace tidemesh::fuzz

@@ -44,6 +44,8 @@ class Subject : private IdleHost {
   void drop_host(Ipv4 address) override;
   void route_anchor(Anchor anchor, const std::optional<NextHop>& via) override;
   void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) override;
+  std::vector<Flow> flows(FlowSide side, Ipv4 address) override;
+  void bind_flows(Ipv4 address, std::span<const Flow> flows, bool complete) override;
 
   const Pool pool_;
   const Ipv6 address_;
