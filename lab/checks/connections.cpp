@@ -51,11 +51,21 @@ class Life {
            });
   }
 
+  // The phone crossed a split and came back, before it was owed a packet there. Neither side can know of
+  // that.
+  bool passing_visit(Duration t) const {
+    const std::span<const Stay> stays = inquiry_.ledger.stays(opening_->phone);
+    const auto next = std::ranges::upper_bound(stays, t, {}, &Stay::begin);
+    if (next - stays.begin() < 2 || next == stays.end()) return false;
+    const auto apart = [&](const Stay& stay) { return !timeline_.together(exit(), stay.router, t, t); };
+    return next->begin - next[-1].begin < kReachLimit && apart(next[-2]) && apart(*next);
+  }
+
   // At some moment from `from` to `to`.
   bool long_out_of_reach(Duration from, Duration to) const {
     Duration reached = std::max(opening_->t, from - kExitPatience) - kLook;
     for (Duration t = reached; t <= to; t += kLook) {
-      if (in_reach(t)) reached = t;
+      if (in_reach(t) && !passing_visit(t)) reached = t;
       if (t - reached >= kExitPatience) return true;
     }
     return false;

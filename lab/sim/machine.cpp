@@ -296,8 +296,10 @@ void Machine::take_from_phone(Ipv4 sender, const Packet& packet, Bytes frame) {
 
 void Machine::send_again(Bytes packet) {
   processor_.spend(now_, cost::kFrameSent);
-  const Packet parsed = parse_packet(packet).value();
-  take_from_phone(kernel_.in_pool(parsed.v6, parsed.source, parsed.source6).value(), parsed, packet);
+  Buffer frame(packet.begin(), packet.end());
+  count_replay(frame);
+  const Packet parsed = parse_packet(frame).value();
+  take_from_phone(kernel_.in_pool(parsed.v6, parsed.source, parsed.source6).value(), parsed, frame);
 }
 
 void Machine::leave_district(const Packet& packet, Bytes frame) {

@@ -31,8 +31,11 @@ void Radio::on_crossing(LinkIndex link, const Packet& packet, const Datagram& da
     older_crossings_ = std::exchange(crossings_, {});
     turn_at_ = now + kTurn;
   }
-  const uint64_t key = mix(mix(uint64_t{probe.phone} << 32 | probe.series) + datagram.replays) ^
-                       (uint64_t{probe.number} << 32 | link);
+  // A guess that is sent again, with its right exit, starts a new journey too.
+  const uint64_t course = packet.wrapping.empty() ? 0 : Reader(packet.wrapping).u32();
+  const uint64_t key =
+      mix(mix(uint64_t{probe.phone} << 32 | probe.series) + (course << 8 | datagram.replays)) ^
+      (uint64_t{probe.number} << 32 | link);
   const auto [crossing, fresh] = crossings_.try_emplace(key, now);
   Time before = std::exchange(crossing->second, now);
   if (fresh) {

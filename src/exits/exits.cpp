@@ -21,6 +21,7 @@ constexpr Duration kLately = 20s;
 constexpr Duration kCallResumes = 500ms;
 constexpr Duration kCallPause = 250ms;
 constexpr Duration kCallProven = 1s;
+constexpr Duration kListenEvery = 100ms;
 
 template <typename Flows>
 auto* find(Flows& flows, uint32_t fingerprint) {
@@ -30,6 +31,9 @@ auto* find(Flows& flows, uint32_t fingerprint) {
 
 bool unplaced(const Flow& flow) { return !flow.exit && flow.state != State::open; }
 
+// A call that has paused here may have been beyond a split, where its exit is, and so must wait afresh.
+bool may_have_worked_elsewhere(const Flow& flow) { return !flow.tcp() && flow.idle > 2s; }
+
 // The far end knows a connection by the exit that it has used last.
 bool outdates(const Flow& news, const Flow& known) {
   return news.exit &&
@@ -38,11 +42,12 @@ bool outdates(const Flow& news, const Flow& known) {
 
 }  // namespace
 
-Exits::Exits(Context& context, mesh::Mesh& mesh, mesh::Borders& borders, Ipv4 outbound)
+Exits::Exits(Context& context, mesh::Mesh& mesh, mesh::Borders& borders, const std::set<uint32_t>& seats,
+             Ipv4 outbound)
     : context_(context),
       mesh_(mesh),
       forwarding_(context.host.forwarding()),
-      outlook_(context, borders),
+      outlook_(context, mesh, borders, seats),
       canvass_(context, mesh, borders,
                [this](Ipv4 address, const std::vector<ToldFlow>& flows) {
                  on_let_out(guests_.at(address), flows);
@@ -51,7 +56,7 @@ Exits::Exits(Context& context, mesh::Mesh& mesh, mesh::Borders& borders, Ipv4 ou
       unsure_(context) {
   borders.watch([this] { on_borders_changed(); });
   on_arrived({.address = outbound});
-  context_.after(sweeping_, kSweepEvery, [this] { sweep(); });
+  context_.after(sweeping_, 0s, [this] { sweep(); });
 }
 
 std::optional<Mac> Exits::phone_at(Ipv4 address) const {
@@ -66,7 +71,13 @@ void Exits::on_arrived(const Arrival& arrival) {
   if (std::exchange(guest.left, kNever) != kNever) --departed_;
   guest.address = address;
   guest.phone = arrival.phone;
-  guest.arrived = context_.now;
+  if (context_.now > guest.arrived + kCallResumes) guest.newcomer = false;
+  listen_afresh(guest);
+  for (const Flow& flow : forwarding_.flows(FlowSide::hosted, address)) {
+    note_exit(flow);
+    if (outlook_.wraps() && may_have_worked_elsewhere(flow))
+      guest.waits.resume(flow.fingerprint, context_.now);
+  }
   if (arrival.from != Arrival::From::here || guest.heir) {
     guest.complete = guest.vouched = guest.newcomer = arrival.from == Arrival::From::nowhere;
     guest.old_router = arrival.old_router;
@@ -78,6 +89,24 @@ void Exits::on_arrived(const Arrival& arrival) {
   }
   if (guest.vouched) canvass_.forget(address);
   if (outlook_.wraps()) review(guest);
+}
+
+// A flow may name a border that was lost before this daemon started.
+void Exits::note_exit(const Flow& flow) {
+  if (flow.exit && flow.v4() && outlook_.hear_of(*flow.exit))
+    context_.after(sweeping_, 0s, [this] { sweep(); });
+}
+
+// A pause for which the phone was away tells nothing of its flows.
+void Exits::listen_afresh(Guest& guest) {
+  guest.arrived = context_.now;
+  unsure_.forget_pauses(guest.address);
+}
+
+// Nor does one for which this daemon did not run.
+void Exits::allow_for_stall(Guest& guest) {
+  const bool listening = guest.review_due <= guest.arrived + kCallResumes + kCallProven;
+  if (listening && context_.now > guest.review_due + kListenEvery) listen_afresh(guest);
 }
 
 void Exits::on_withdrawn(Ipv4 address) {
@@ -122,7 +151,8 @@ void Exits::hand(const Guest& guest, RouterId to) {
   const bool all = guest.complete && guest.heir && guest.heir->router == to;
   HandFlows handed{guest.address, all ? guest.heir->version : 0};
   for (const Flow& flow : forwarding_.flows(FlowSide::hosted, guest.address))
-    handed.flows.push_back(told(flow, guest.waits.waited(flow.fingerprint, context_.now)));
+    handed.flows.push_back(told(
+        flow, may_have_worked_elsewhere(flow) ? 0s : guest.waits.waited(flow.fingerprint, context_.now)));
   mesh_.send_routed(to, encode(handed));
 }
 
@@ -163,6 +193,7 @@ void Exits::on_unsure(const UnsurePacket& packet) {
   const auto found = guests_.find(packet.address);
   if (found == guests_.end() || found->second.left != kNever) return;
   context_.count("exits.guesses");
+  allow_for_stall(found->second);
   if (unsure_.add(packet)) review(found->second);
 }
 
@@ -182,12 +213,14 @@ void Exits::on_borders_changed() {
 void Exits::review(Guest& guest, std::vector<ToldFlow> news) {
   const Time now = context_.now;
   const bool hosted = guest.left == kNever;
+  allow_for_stall(guest);
   Time due = hosted ? seek_flows(guest) : kNever;
   if (guest.complete) std::ranges::move(std::exchange(guest.stale, {}), std::back_inserter(news));
 
   const std::vector<Flow> before = forwarding_.flows(FlowSide::hosted, guest.address);
   std::vector<Flow> flows = before;
   for (const ToldFlow& flow : news) {
+    note_exit(flow);
     Flow* known = find(flows, flow.fingerprint);
     if (known == nullptr) known = &flows.emplace_back(flow);
     if (outdates(flow, *known)) *known = flow;
@@ -205,6 +238,7 @@ void Exits::review(Guest& guest, std::vector<ToldFlow> news) {
   std::erase_if(changed, [&](const Flow& flow) { return std::ranges::count(before, flow) > 0; });
   forwarding_.bind_flows(guest.address, changed, complete);
   release_unsure(guest, known, flows);
+  guest.review_due = due;
   if (due == kNever || !hosted) return guest.review.cancel();
   guest.review.set(context_.timers, due, [this, &guest] { review(guest); });
 }
@@ -242,25 +276,27 @@ bool Exits::is_undecided(const Guest& guest, const std::vector<Flow>& flows) con
 Time Exits::place_unsure(const Guest& guest, std::vector<Flow>& flows) {
   const Time now = context_.now;
   Time due = kNever;
+  std::vector<uint32_t> given_up;
   for (const auto& [fingerprint, record] : unsure_.of(guest.address)) {
     if (find(flows, fingerprint) != nullptr) continue;
     Flow flow{fingerprint};
     const bool binds = outlook_.wraps() && outlook_.binds(flow.v4());
     if (!guest.complete && outlook_.wraps() && (binds || canvass_.done_at(guest.address) == kNever)) continue;
-    const bool like_a_call = record.first < guest.arrived + kCallResumes &&
-                             std::max(record.longest_pause, now - record.last) < kCallPause;
+    const bool like_a_call = record.first < guest.arrived + kCallResumes && record.longest_pause < kCallPause;
     const Flow* overflow = find(flows, flow.kind());
     if (binds && (flow.tcp() || like_a_call)) {
       canvass_.open(guest.address);
       if (outlook_.divided() || !canvass_.all_answered(guest.address)) flow.state = State::waiting;
     }
-    if (flow.state == State::waiting) {
-      const Time clear =
-          std::max(canvass_.done_at(guest.address), flow.tcp() ? now : record.first + kCallProven);
-      if (now < clear) {
-        due = std::min({due, clear, flow.tcp() ? kNever : record.last + kCallPause});
-        continue;
-      }
+    if (flow.state == State::waiting && now < canvass_.done_at(guest.address)) {
+      due = std::min(due, canvass_.done_at(guest.address));
+      continue;
+    }
+    if (flow.state == State::waiting && !flow.tcp() && record.last < record.first + kCallProven) {
+      // It may be a call whose phone has left, so its packets are dropped. A new connection sends them again.
+      if (now >= record.last + kCallPause) given_up.push_back(fingerprint);
+      due = std::min(due, now + kListenEvery);
+      continue;
     }
     if (overflow != nullptr) {
       flow.exit = overflow->exit;
@@ -269,6 +305,7 @@ Time Exits::place_unsure(const Guest& guest, std::vector<Flow>& flows) {
     }
     flows.push_back(flow);
   }
+  for (const uint32_t fingerprint : given_up) unsure_.discard(guest.address, fingerprint);
   return due;
 }
 

@@ -28,8 +28,9 @@ class Exits {
  public:
   using Message = std::variant<HandFlows, WantFlows>;
 
-  // The router's own flows come from `outbound`.
-  Exits(Context& context, mesh::Mesh& mesh, mesh::Borders& borders, Ipv4 outbound);
+  // `seats` are the routers that the disk names. The router's own flows come from `outbound`.
+  Exits(Context& context, mesh::Mesh& mesh, mesh::Borders& borders, const std::set<uint32_t>& seats,
+        Ipv4 outbound);
 
   void on_arrived(const Arrival& arrival);
   void on_withdrawn(Ipv4 address);
@@ -68,10 +69,14 @@ class Exits {
     std::vector<ToldFlow> stale;  // from borders, until it is known that no other has seen them since
     Waits waits;
     Timer review;
+    Time review_due = kNever;
   };
 
   void on_borders_changed();
   void on_let_out(Guest& guest, const std::vector<ToldFlow>& flows);
+  void note_exit(const Flow& flow);
+  void listen_afresh(Guest& guest);
+  void allow_for_stall(Guest& guest);
   void sweep();
   void forget(Ipv4 address);
   void hand(const Guest& guest, RouterId to);

@@ -12,7 +12,18 @@ constexpr Duration kMergeTime = 10s;
 
 }  // namespace
 
+void Outlook::meet_routers() {
+  if (unmet_.empty()) return;
+  std::set<uint32_t> reached{context_.id.hardware()};
+  for (const RouterId id : mesh_.known()) {
+    if (mesh_.next_hop(mesh_.find(id).value())) reached.insert(id.hardware());
+  }
+  std::erase_if(unmet_, [&](uint32_t router) { return reached.contains(router); });
+  unmet_.shrink_to_fit();
+}
+
 bool Outlook::update() {
+  meet_routers();
   const Time now = context_.now;
   bool changed = false;
   for (const mesh::Borders::Entry& entry : borders_.all()) {
@@ -30,11 +41,19 @@ bool Outlook::update() {
   const Time oldest = known_.size() > 2 * mesh::kMaxBorders ? now : now - kRemembered;
   std::erase_if(known_, [&](const auto& each) { return each.second.lost <= oldest; });
   const auto lost = [](const auto& each) { return each.second.translates && !each.second.serves[1]; };
-  const bool wraps = known_.size() > 1 || std::ranges::any_of(known_, lost);
+  // A few are nearly always missing, and a district with one border should not wrap for them.
+  const bool cut_off = !unmet_.empty() && 4 * unmet_.size() >= seats_;
+  const bool wraps = known_.size() > 1 || cut_off || std::ranges::any_of(known_, lost);
   return std::exchange(wraps_, wraps) != wraps || changed;
 }
 
+bool Outlook::hear_of(ExitId exit) {
+  return known_.try_emplace(exit, Known{.translates = context_.settings.translates, .lost = context_.now})
+      .second;
+}
+
 bool Outlook::binds(bool v4) const {
+  if (known_.empty()) return v4 && context_.settings.translates;
   return v4 && std::ranges::any_of(known_, [](const auto& each) { return each.second.translates; });
 }
 
@@ -50,9 +69,9 @@ bool Outlook::keeps(ExitId exit, bool v4) const {
 }
 
 bool Outlook::divided() const {
-  return binds(true) && (context_.now < merged_until_ || std::ranges::any_of(known_, [](const auto& each) {
-                           return each.second.lost != kNever;
-                         }));
+  return binds(true) &&
+         (context_.now < merged_until_ || !unmet_.empty() ||
+          std::ranges::any_of(known_, [](const auto& each) { return each.second.lost != kNever; }));
 }
 
 }  // namespace tidemesh::exits

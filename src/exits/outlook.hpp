@@ -7,10 +7,19 @@ namespace tidemesh::exits {
 // What the borders, and those that have been lost, mean for flows.
 class Outlook {
  public:
-  Outlook(const Context& context, const mesh::Borders& borders) : context_(context), borders_(borders) {}
+  // `seats` are the routers that the disk names.
+  Outlook(const Context& context, const mesh::Mesh& mesh, const mesh::Borders& borders,
+          const std::set<uint32_t>& seats)
+      : context_(context),
+        mesh_(mesh),
+        borders_(borders),
+        seats_(seats.size()),
+        unmet_(seats.begin(), seats.end()) {}
 
   // The borders have changed. True if that may have changed more than the best exit.
   bool update();
+  // It counts as lost until it is in reach. True if it was unknown.
+  bool hear_of(ExitId exit);
 
   const mesh::Borders& borders() const { return borders_; }
   ExitChoice choice() const { return {{borders_.best(false), borders_.best(true)}, wraps_}; }
@@ -21,7 +30,7 @@ class Outlook {
   bool binds(bool v4, ExitId exit) const;
   // The exit is fit for the flows that it has. One that it does not bind leaves at the first doubt.
   bool keeps(ExitId exit, bool v4) const;
-  // A phone may have been in another fragment, unseen: some border is out of reach, or was until lately.
+  // A phone may have been in another fragment, unseen: some border may be out of reach, or was until lately.
   bool divided() const;
 
  private:
@@ -31,9 +40,15 @@ class Outlook {
     Time lost = kNever;
   };
 
+  void meet_routers();
+
   const Context& context_;
+  const mesh::Mesh& mesh_;
   const mesh::Borders& borders_;
   std::map<ExitId, Known> known_;  // at most twice mesh::kMaxBorders
+  const size_t seats_;
+  // Those that have not been in reach since this daemon started. Any of them may be a border.
+  std::vector<uint32_t> unmet_;
   Time merged_until_ = Time::min();
   bool wraps_ = false;
 };

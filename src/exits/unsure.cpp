@@ -54,6 +54,15 @@ void Unsure::release(Ipv4 address, uint32_t fingerprint, std::optional<ExitId> p
   discard(address, fingerprint);
 }
 
+void Unsure::forget_pauses(Ipv4 address) {
+  const auto found = phones_.find(address);
+  if (found == phones_.end()) return;
+  for (auto& [fingerprint, record] : found->second) {
+    record.first = record.last = context_.now;
+    record.longest_pause = 0s;
+  }
+}
+
 void Unsure::discard(Ipv4 address, uint32_t fingerprint) {
   Records& records = phones_.at(address);
   bytes_ -= bytes_of(records.at(fingerprint));

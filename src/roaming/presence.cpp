@@ -410,9 +410,11 @@ void Presence::ask(Station& station) {
 
 exits::Arrival Presence::arrival_of(const Station& station, Ipv4 address) const {
   using From = exits::Arrival::From;
-  if (station.newcomer && !station.use.standing(address).unclaimed())
-    return {address, station.phone, From::nowhere};
   const Location before = table_.location(address);
+  // One that began to ask here may have been served elsewhere since.
+  const bool seen_elsewhere = before.known() && !before.retired && before.anchor != kSelf;
+  if (station.newcomer && !seen_elsewhere && !station.use.standing(address).unclaimed())
+    return {address, station.phone, From::nowhere};
   if (!before.known()) return {address, station.phone, From::elsewhere};
   if (before.anchor == kSelf && !station.outbid.contains(address))
     return {address, station.phone, From::here};
