@@ -92,8 +92,8 @@ Scenario draw_scenario(uint64_t seed, uint32_t most_routers, Mix mix) {
   draw_residents(scenario, random);
   tell_stories(scenario, mix, random);
   // Routers that have never heard of a border cannot tell its calls from new ones (docs/known-issues.md).
-  scenario.nat = mix == Mix::exits && begins_whole(scenario);
-  if (mix == Mix::exits) tell_exits(scenario, random);
+  scenario.nat = (mix == Mix::exits || random.chance(0.8)) && begins_whole(scenario);
+  if (mix == Mix::exits || (mix == Mix::all && random.chance(0.25))) tell_exits(scenario, random);
   return tidy(std::move(scenario));
 }
 

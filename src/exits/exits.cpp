@@ -183,7 +183,8 @@ void Exits::on_message(RouterId /*from*/, const HandFlows& handed) {
 void Exits::on_let_out(Guest& guest, const std::vector<ToldFlow>& flows) {
   std::vector<ToldFlow> news;
   for (const ToldFlow& flow : flows) {
-    const bool may_have_moved = flow.overflow() || (!flow.tcp() && flow.idle > kLately);
+    const bool may_have_moved =
+        flow.overflow() || flow.state != State::open || (!flow.tcp() && flow.idle > kLately);
     (may_have_moved && guest.stale.size() < kMaxFlows ? guest.stale : news).push_back(flow);
   }
   if (!news.empty() || canvass_.done_at(guest.address) <= context_.now) review(guest, std::move(news));

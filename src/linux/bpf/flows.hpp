@@ -132,9 +132,11 @@ struct FlowSet {
     if (role == Role::query) return true;
     const __u32 beat = beat_of(now);
     Entry* place = find(beat, fingerprint);
-    if (guess && (place == nullptr || place->idle(beat) > kGuessLife)) return false;
+    if (guess && (place == nullptr || place->state != open || place->idle(beat) > kGuessLife)) return false;
     Entry entry{.fingerprint = fingerprint, .exit = kExit};
     if (place != nullptr) entry = *place;
+    // A SYN may yet be repeated by another exit.
+    entry.state = role == Role::opening ? waiting : open;
     if (place == nullptr) place = room(beat, fingerprint, kWays);
     if (place == nullptr) {
       place = &overflow[fingerprint % kFlowKinds];

@@ -32,9 +32,6 @@ TEST(Draw, MeetsEveryVerbEveryDiskAndTheSizesThatMatter) {
       if (step.disk == Disk::hung) disks.insert(step.disk);
     }
   }
-  for (uint64_t seed = 1; seed <= 20; ++seed) {
-    for (const Step& step : draw_scenario(seed, 80, Mix::exits).steps) verbs.insert(word_for(step));
-  }
   EXPECT_EQ(verbs.size(), kVerbWords.size());
   EXPECT_EQ(disks.size(), kDiskWords.size());
   EXPECT_THAT(sizes, testing::IsSupersetOf({2, 9, 10, 19, 20}));
