@@ -129,7 +129,6 @@ def test_a_lost_exits_connections_are_ended_after_thirty_seconds(district: Provi
     district.wait_for_exit(phone, *district.borders[1:])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="calls that found no room wait only 1 s")
 def test_a_call_beyond_a_phones_set_of_flows_outlives_a_short_cut(district: Providers) -> None:
     phone = district.start()
     for port in range(10_000, 10_200):

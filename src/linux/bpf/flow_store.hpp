@@ -22,14 +22,16 @@ class FlowStore : public Forwarding {
   void bind_flows(Ipv4 address, std::span<const Flow> flows, bool complete) final {
     FlowSet set = read_set(FlowSide::hosted, address);
     const __u32 beat = FlowSet::beat_of(flow_clock());
+    // The overflows come first, since they say which flows can give up their places.
     for (const Flow& flow : flows) {
-      FlowSet::Entry* place =
-          flow.overflow() ? &set.overflow[flow.fingerprint] : set.find(beat, flow.fingerprint);
+      if (flow.overflow()) set.overflow[flow.fingerprint] = entry_of(flow, beat);
+    }
+    for (const Flow& flow : flows) {
+      if (flow.overflow()) continue;
+      FlowSet::Entry* place = set.find(beat, flow.fingerprint);
       if (place == nullptr) place = set.room(beat, flow.fingerprint, FlowSet::kWays);
-      if (place == nullptr) continue;
-      const auto idle = static_cast<__u32>(std::min<int64_t>(flow.idle / kBeat, FlowSet::kTcpLife + 1));
-      *place = {flow.fingerprint, exit_code(flow.exit), beat - idle, static_cast<__u64>(flow.state),
-                flow.closing};
+      if (place == nullptr) place = set.vacate(beat, flow.fingerprint);
+      if (place != nullptr) *place = entry_of(flow, beat);
     }
     set.incomplete = complete ? 0 : 1;
     complete&& list(set).empty() ? forget_flows(FlowSide::hosted, address) : write_set(address, set);
@@ -45,6 +47,12 @@ class FlowStore : public Forwarding {
 
   static constexpr auto kBeat =
       std::chrono::floor<Duration>(std::chrono::nanoseconds(1 << FlowSet::kBeatShift));
+
+  static FlowSet::Entry entry_of(const Flow& flow, __u32 beat) {
+    const auto idle = static_cast<__u32>(std::min<int64_t>(flow.idle / kBeat, FlowSet::kTcpLife + 1));
+    return {flow.fingerprint, exit_code(flow.exit), beat - idle, static_cast<__u64>(flow.state),
+            flow.closing};
+  }
 
   std::vector<Flow> list(const FlowSet& set) const {
     const __u32 beat = FlowSet::beat_of(flow_clock());

@@ -85,6 +85,7 @@ struct FlowSet {
       const __u32 limit = kGuessLife + (fingerprint / kFlowIsTcp & 1) * kTcpLife;
       return idle(beat) > limit - closing * (limit - 1);
     }
+    __attribute__((always_inline)) bool counts(__u32 beat) const { return lives(beat) && !is_spent(beat); }
   };
 
   static __u32 beat_of(__u64 now) { return (now >> kBeatShift) % kBeats; }
@@ -102,10 +103,11 @@ struct FlowSet {
       if (role != Role::opening || place->state == open) entry = *place;
     } else {
       Entry& rest = overflow[fingerprint % kFlowKinds];
-      const bool overflowed = rest.lives(beat);
+      const bool overflowed = rest.counts(beat);
       const bool may_be_old = incomplete != 0 || ((fingerprint & kFlowIsTcp) != 0 && !overflowed);
       if (wraps && may_be_old && role != Role::opening) return {Course::guess, best};
       place = room(beat, fingerprint, kOpenWays);
+      if (place == nullptr) place = vacate(beat, fingerprint);
       if (overflowed && (role != Role::opening || (place == nullptr && rest.state == open))) {
         entry.exit = rest.exit;
         entry.state = rest.state;
@@ -157,8 +159,7 @@ struct FlowSet {
   __attribute__((always_inline)) Entry* find(__u32 beat, __u32 fingerprint) {
     Entry* row = row_of(fingerprint);
     for (__u32 way = 0; way < kWays; ++way) {
-      // room() gives the first dead entry, so none lies before a live one of the same flow.
-      if (row[way].fingerprint == fingerprint) return row[way].lives(beat) ? &row[way] : nullptr;
+      if (row[way].fingerprint == fingerprint && row[way].lives(beat)) return &row[way];
     }
     return nullptr;
   }
@@ -175,6 +176,23 @@ struct FlowSet {
     return nullptr;
   }
 
+  // Makes room by leaving a flow to its kind's overflow, where that keeps its exit. If the flow is in use,
+  // its next packet takes another's place in turn, so the places settle on those that are.
+  __attribute__((always_inline)) Entry* vacate(__u32 beat, __u32 fingerprint) {
+    Entry* row = row_of(fingerprint);
+    const __u32 first = fingerprint / kFlowKinds + beat;
+    for (__u32 step = 0; step < kWays; ++step) {
+      Entry& flow = row[(first + step) % kWays];
+      const __u32 kind = flow.fingerprint % kFlowKinds;
+      Entry rest = overflow[kind];
+      if (!rest.counts(beat)) rest = {.fingerprint = kind, .exit = flow.exit};
+      if (!flow.lives(beat) || flow.exit != rest.exit || flow.state != rest.state) continue;
+      overflow[kind] = after_use(rest, beat, Role::middle);
+      return &flow;
+    }
+    return nullptr;
+  }
+
   Entry rows[kRows][kWays];
   Entry overflow[kFlowKinds];  // the one exit of all the flows of a kind that found no room
   __u64 incomplete;            // the phone may have flows that began elsewhere, and are not here
@@ -182,7 +200,9 @@ struct FlowSet {
  private:
   // A product, since the kernel's verifier knows no bound for a remainder.
   __attribute__((always_inline)) Entry* row_of(__u32 fingerprint) {
-    return rows[__u64{fingerprint % kFingerprints} * kRows / kFingerprints];
+    unsigned long row = __u64{fingerprint % kFingerprints} * kRows / kFingerprints;
+    asm volatile("" : "+r"(row));  // or it becomes a mask, for which 6.1's bound is too high
+    return rows[row];
   }
 
   __attribute__((always_inline)) static Entry after_use(Entry entry, __u32 beat, Role role) {

@@ -1,0 +1,103 @@
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "linux/bpf/flows.hpp"
+
+namespace tidemesh::bpf {
+namespace {
+
+constexpr __u32 kWest = kExit | 1;
+constexpr __u32 kEast = kExit | 2;
+constexpr __u32 kNorth = kExit | 3;
+constexpr __u32 kMany = 500;
+
+class PhonesFlows : public testing::Test {
+ protected:
+  static __u32 tcp(__u32 port) { return fingerprint_of(false, 6, 1, port << 16 | 443); }
+  static __u32 udp(__u32 port) { return fingerprint_of(false, 17, 1, port << 16 | 443); }
+
+  Course send(__u32 flow, Role role = Role::middle) { return set_.steer(now_, flow, role, steering_); }
+  void wait(__u64 seconds) { now_ += seconds * 1'000'000'000; }
+  void walk_near(__u32 exit) { steering_.best[1] = exit; }
+
+  // As the daemon does.
+  void lose(__u32 exit) {
+    const auto mark = [&](auto& entries) {
+      for (FlowSet::Entry& entry : entries) {
+        if (entry.exit == exit) entry.state = FlowSet::waiting;
+      }
+    };
+    for (auto& row : set_.rows) mark(row);
+    mark(set_.overflow);
+  }
+
+  FlowSet set_{};
+  Steering steering_{{0, kWest}, 1};
+  __u64 now_ = 1;
+};
+
+TEST_F(PhonesFlows, KeepTheirExitsWhileNewOnesTakeTheBest) {
+  send(tcp(1), Role::opening);
+  send(udp(1));
+  walk_near(kEast);
+  EXPECT_EQ(send(tcp(1)).exit, kWest);
+  EXPECT_EQ(send(udp(1)).exit, kWest);
+  EXPECT_EQ(send(tcp(2), Role::opening).exit, kEast);
+  EXPECT_EQ(send(udp(2)).exit, kEast);
+}
+
+TEST_F(PhonesFlows, AreOnlyGuessedIfTheyMayHaveBegunElsewhere) {
+  EXPECT_EQ(send(tcp(1)).action, Course::guess);
+  EXPECT_EQ(send(udp(1)).action, Course::send);
+  set_.incomplete = 1;
+  EXPECT_EQ(send(udp(2)).action, Course::guess);
+  EXPECT_EQ(send(tcp(2), Role::opening).action, Course::send);
+}
+
+TEST_F(PhonesFlows, OutlastTwoIdleHoursOrAMinuteHalfClosed) {
+  send(tcp(1), Role::opening);
+  walk_near(kEast);
+  wait(7200);
+  EXPECT_EQ(send(tcp(1), Role::closing).exit, kWest);
+  wait(60);
+  EXPECT_EQ(send(tcp(1)).exit, kWest);
+}
+
+TEST_F(PhonesFlows, KeepTheirExitsThoughTheyAreFarTooMany) {
+  std::map<__u32, __u32> began_by;
+  __u32 port = 0;
+  for (const __u32 exit : {kWest, kEast, kNorth}) {
+    walk_near(exit);
+    for (const __u32 last = port + kMany; ++port < last;) {
+      began_by.emplace(tcp(port), send(tcp(port), Role::opening).exit);
+      began_by.emplace(udp(port), send(udp(port)).exit);
+    }
+    wait(10);
+    for (const auto& [flow, first] : began_by) ASSERT_EQ(send(flow).exit, first);
+  }
+}
+
+TEST_F(PhonesFlows, GiveACallAPlaceOfItsOwnInAFullSet) {
+  for (__u32 port = 2; port < kMany; ++port) send(tcp(port), Role::opening);
+  send(udp(1));
+  EXPECT_NE(set_.find(FlowSet::beat_of(now_), udp(1)), nullptr);
+}
+
+TEST_F(PhonesFlows, WaitForALostExitWhileNewOnesLeaveAFullSetByAnother) {
+  for (__u32 port = 1; port < kMany; ++port) send(tcp(port), Role::opening);
+  lose(kWest);
+  walk_near(kEast);
+  for (__u32 port = kMany; port < kMany + 14; ++port) EXPECT_EQ(send(tcp(port), Role::opening).exit, kEast);
+  for (__u32 port = 1; port < kMany + 14; ++port)
+    ASSERT_EQ(send(tcp(port)).exit, port < kMany ? kWest : kEast);
+}
+
+TEST_F(PhonesFlows, LeaveABorderAsGuessesOnlyIfItKnowsThem) {
+  EXPECT_FALSE(set_.let_out(now_, udp(1), Role::middle, true));
+  EXPECT_TRUE(set_.let_out(now_, udp(1), Role::middle, false));
+  EXPECT_TRUE(set_.let_out(now_, udp(1), Role::middle, true));
+}
+
+}  // namespace
+}  // namespace tidemesh::bpf
