@@ -58,8 +58,8 @@ def ride_trams(lines: list[Line], draw: random.Random) -> None:
     for rider in range(RIDERS):
         phone, route, start = 1_000_000 + rider, stops[::1 if rider % 2 else -1], draw.uniform(1, 5)
         lines += [{"phone": phone, "at": route[0]}, call(0, phone, seconds, pps=1)]
-        lines += [{"t": round(start + i * (seconds - 6) / len(route), 3), "do": "roam", "phone": phone, "to": stop}
-                  for i, stop in enumerate(route[1:])]
+        lines += [{"t": round(start + i * (seconds - 6) / len(route), 3), "do": "roam", "phone": phone,
+                   "to": stop} for i, stop in enumerate(route[1:])]
         lines += [call(start + t, phone, 5) for t in range(0, int(seconds) - 5, 5)]
 
 
@@ -83,7 +83,7 @@ def scenario(lab: list[str], name: str, routers: int, seed: int, nat: bool) -> s
         call_through_roams(lines, draw, *((23, 31) if name == "storm" else (4, 45)))
     if name == "cut":
         cut_off_borders(lines)
-    return "".join(json.dumps(line) + "\n" for line in sorted(lines, key=lambda line: line.get("t", -1)))
+    return "".join(json.dumps(line) + "\n" for line in sorted(lines, key=lambda line: float(line.get("t", -1))))
 
 
 def figures(lab: list[str], text: str) -> list[object]:
