@@ -31,8 +31,8 @@ auto* find(Flows& flows, uint32_t fingerprint) {
 
 bool unplaced(const Flow& flow) { return !flow.exit && flow.state != State::open; }
 
-// A call that has paused here may have been beyond a split, where its exit is, and so must wait afresh.
-bool may_have_worked_elsewhere(const Flow& flow) { return !flow.tcp() && flow.idle > 2s; }
+// A flow that has paused here may have been beyond a split, where its exit is, and so must wait afresh.
+bool may_have_worked_elsewhere(const Flow& flow) { return flow.idle > (flow.tcp() ? 8s : 2s); }
 
 // The far end knows a connection by the exit that it has used last.
 bool outdates(const Flow& news, const Flow& known) {
@@ -228,6 +228,7 @@ void Exits::review(Guest& guest, std::vector<ToldFlow> news) {
     if (known->exit == flow.exit) guest.waits.resume(flow.fingerprint, now - flow.waited);
   }
   const std::vector<Flow> known = flows;
+  if (hosted) due = std::min(due, place_strays(guest, flows));
   due = std::min(due, place_unsure(guest, flows));
   due = std::min(due, guest.waits.judge(flows, outlook_, now));
   if (hosted && std::ranges::any_of(flows, unplaced)) canvass_.open(guest.address);
@@ -308,6 +309,31 @@ Time Exits::place_unsure(const Guest& guest, std::vector<Flow>& flows) {
   }
   for (const uint32_t fingerprint : given_up) unsure_.discard(guest.address, fingerprint);
   return due;
+}
+
+// A flow that began with no border in reach followed the default route, which may have led to one all the
+// same.
+Time Exits::place_strays(Guest& guest, std::vector<Flow>& flows) {
+  const std::optional<ExitId> best = outlook_.borders().best(true);
+  const std::vector<uint32_t> before = std::exchange(guest.strays, {});
+  const bool answered = canvass_.done_at(guest.address) <= context_.now;
+  for (Flow& flow : flows) {
+    if (flow.exit || flow.overflow()) continue;
+    if (flow.state == State::open && best && outlook_.wraps() && outlook_.binds(flow.v4())) {
+      flow.state = State::waiting;
+      canvass_.forget(guest.address);
+    } else if (std::ranges::count(before, flow.fingerprint) == 0) {
+      continue;
+    } else if (answered || !best) {
+      flow.exit = best;
+      flow.state = State::open;
+      continue;
+    }
+    guest.strays.push_back(flow.fingerprint);
+  }
+  if (guest.strays.empty()) return kNever;
+  canvass_.open(guest.address);
+  return canvass_.done_at(guest.address);
 }
 
 // `known` are the flows that a border may have let a guess out for.

@@ -66,7 +66,8 @@ class Exits {
     bool vouched = false;   // that, or its old router has handed them all over
     bool complete = false;  // that, or the borders have been asked
     std::optional<Heir> heir;
-    std::vector<ToldFlow> stale;  // from borders, until it is known that no other has seen them since
+    std::vector<ToldFlow> stale;   // from borders, until it is known that no other has seen them since
+    std::vector<uint32_t> strays;  // flows that left by the default route, while the borders are asked
     Waits waits;
     Timer review;
     Time review_due = kNever;
@@ -85,6 +86,7 @@ class Exits {
   // These say when they are next due.
   Time seek_flows(Guest& guest);
   Time place_unsure(const Guest& guest, std::vector<Flow>& flows);
+  Time place_strays(Guest& guest, std::vector<Flow>& flows);
   void release_unsure(const Guest& guest, const std::vector<Flow>& known, const std::vector<Flow>& placed);
   bool is_undecided(const Guest& guest, const std::vector<Flow>& flows) const;
   // Until then, a stream of datagrams may be a call from beyond a split.

@@ -2,7 +2,7 @@
 
     contest.py flow=build/tidemesh-lab "home=env HOME_PATIENCE_S=1 OTHER/build/tidemesh-lab"
 
-Each argument names a command for a lab. The first writes the scenarios. It prints one row of Markdown for each run.
+Each argument names a command for a lab. The first writes the scenarios. It prints a row for each run.
 """
 
 import argparse
