@@ -42,7 +42,8 @@ Three things are not held against a router, because it cannot know them. Each wa
 
 ## What the explorer found in the first routers that kept exits
 
-20 of 400 seeds failed. The fixes were made in three rounds, so their gains were not measured one by one.
+20 of 400 seeds failed. The fixes were made in rounds, so most gains were not measured one by one. Those 400 now pass. Of 600 other seeds of `--exits`, 16 failed before the last two rows, and 10 still do.
+`tests/known` keeps a small case of most kinds.
 
 | Cause | Fix |
 |---|---|
@@ -53,6 +54,8 @@ Three things are not held against a router, because it cannot know them. Each wa
 | A call visited its border's side of a split, and its wait went on. | A pause of over 2 s before a roam restarts the wait. |
 | A guess passed at a border that had seen only the first SYN. | A SYN alone lets no guess out. |
 | A guess and its second sending crossed one link, which the lab took for a loop. | The wrapping tells them apart. |
+| A flow began with no border in reach, left by the default route, and then took the best exit. | The borders are asked first. |
+| A download inherited the wait of a router that its phone had left long before. | For TCP, a pause of over 8 s restarts the wait. |
 
 **A wrong fix.** Holding a doubtful call's packets for 3 s kept its set incomplete, and with a full set nothing new got out for that long. They are now dropped at the first pause.
 
