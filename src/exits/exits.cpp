@@ -216,6 +216,8 @@ void Exits::review(Guest& guest, std::vector<ToldFlow> news) {
   const bool hosted = guest.left == kNever;
   allow_for_stall(guest);
   Time due = hosted ? seek_flows(guest) : kNever;
+  // The old router knew better, and a border's overflow must not replace its own.
+  if (guest.vouched) std::erase_if(guest.stale, std::mem_fn(&Flow::overflow));
   if (guest.complete) std::ranges::move(std::exchange(guest.stale, {}), std::back_inserter(news));
 
   const std::vector<Flow> before = forwarding_.flows(FlowSide::hosted, guest.address);
@@ -230,6 +232,7 @@ void Exits::review(Guest& guest, std::vector<ToldFlow> news) {
   const std::vector<Flow> known = flows;
   if (hosted) due = std::min(due, place_strays(guest, flows));
   due = std::min(due, place_unsure(guest, flows));
+  place_in_overflow(guest, flows);
   due = std::min(due, guest.waits.judge(flows, outlook_, now));
   if (hosted && std::ranges::any_of(flows, unplaced)) canvass_.open(guest.address);
 
@@ -274,6 +277,17 @@ bool Exits::is_undecided(const Guest& guest, const std::vector<Flow>& flows) con
   });
 }
 
+// An overflow does not say which flows are in it. So it takes one that waits only on the old router's
+// word, or once every border has disowned it.
+void Exits::place_in_overflow(const Guest& guest, std::vector<Flow>& flows) const {
+  const bool disowned = !outlook_.divided() && canvass_.done_at(guest.address) != kNever &&
+                        canvass_.all_answered(guest.address);
+  for (Flow& flow : flows) {
+    const Flow* overflow = unplaced(flow) ? find(flows, flow.kind()) : nullptr;
+    if (overflow != nullptr && (guest.vouched || disowned)) flow.exit = overflow->exit;
+  }
+}
+
 // Adds those that nobody knows, once that is clear: as new, or as waiting for a border that is out of reach.
 Time Exits::place_unsure(const Guest& guest, std::vector<Flow>& flows) {
   const Time now = context_.now;
@@ -285,7 +299,6 @@ Time Exits::place_unsure(const Guest& guest, std::vector<Flow>& flows) {
     const bool binds = outlook_.wraps() && outlook_.binds(flow.v4());
     if (!guest.complete && outlook_.wraps() && (binds || canvass_.done_at(guest.address) == kNever)) continue;
     const bool like_a_call = record.first < guest.arrived + kCallResumes && record.longest_pause < kCallPause;
-    const Flow* overflow = find(flows, flow.kind());
     if (binds && (flow.tcp() || like_a_call)) {
       canvass_.open(guest.address);
       if (outlook_.divided() || !canvass_.all_answered(guest.address)) flow.state = State::waiting;
@@ -300,10 +313,9 @@ Time Exits::place_unsure(const Guest& guest, std::vector<Flow>& flows) {
       due = std::min(due, now + kListenEvery);
       continue;
     }
-    if (overflow != nullptr) {
-      flow.exit = overflow->exit;
-    } else if (flow.state == State::open) {
-      flow.exit = outlook_.borders().best(flow.v4());
+    if (flow.state == State::open) {
+      const Flow* overflow = find(flows, flow.kind());
+      flow.exit = overflow != nullptr ? overflow->exit : outlook_.borders().best(flow.v4());
     }
     flows.push_back(flow);
   }

@@ -88,6 +88,7 @@ class Exits {
   Time place_unsure(const Guest& guest, std::vector<Flow>& flows);
   Time place_strays(Guest& guest, std::vector<Flow>& flows);
   void release_unsure(const Guest& guest, const std::vector<Flow>& known, const std::vector<Flow>& placed);
+  void place_in_overflow(const Guest& guest, std::vector<Flow>& flows) const;
   bool is_undecided(const Guest& guest, const std::vector<Flow>& flows) const;
   // Until then, a stream of datagrams may be a call from beyond a split.
   Time wary_until(const Guest& guest) const;

@@ -140,6 +140,23 @@ def test_a_call_beyond_a_phones_set_of_flows_outlives_a_short_cut(district: Prov
         call.wait_for_progress("the provider's return")
 
 
+def test_a_call_is_not_taken_for_one_that_a_border_beyond_a_cut_had_no_room_for(district: Providers) -> None:
+    phone, crowded = district.start(), district.borders[0]
+    for port in range(10_000, 10_200):
+        phone.send_udp(phone.address, SERVER, b"filler", port)
+    district.set_provider(crowded, up=False)
+    time.sleep(4)
+    with calling(district.server, SERVER, phone) as call:
+        district.set_provider(crowded, up=True)
+        time.sleep(2)
+        district.net.cut_off(crowded)
+        phone.roam(crowded)
+        time.sleep(4)
+        for link in district.net.links:
+            link.mend()
+        call.wait_for_progress("the cut's end")
+
+
 def test_a_lampposts_own_connections_keep_their_exit(district: Providers) -> None:
     district.start()
     lamp = district.lamps[0]

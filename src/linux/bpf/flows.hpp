@@ -140,6 +140,7 @@ struct FlowSet {
     // A SYN may yet be repeated by another exit.
     entry.state = role == Role::opening ? waiting : open;
     if (place == nullptr) place = room(beat, fingerprint, kWays);
+    if (place == nullptr) place = vacate(beat, fingerprint);
     if (place == nullptr) {
       place = &overflow[fingerprint % kFlowKinds];
       entry.fingerprint = fingerprint % kFlowKinds;
