@@ -13,6 +13,7 @@ from .record import Terms
 DISCOVER, OFFER, REQUEST, DECLINE, ACK, NAK, RELEASE = 1, 2, 3, 4, 5, 6, 7
 NOWHERE, EVERYWHERE = "0.0.0.0", "255.255.255.255"
 PROBE_PORT, CLIENT_PORT = 9, 68
+WRAPPING = 8  # the bytes that name an exit: an IPv4 option, or an IPv6 header
 ROUTER = octets(GATEWAY_MAC)
 COOKIE = bytes([99, 130, 83, 99])
 
@@ -57,7 +58,11 @@ def udp(source: str, target: str, ports: tuple[int, int], payload: bytes, option
 
 def unwrap(packet: bytes) -> tuple[int, bytes]:
     """The protocol and the payload of an IP packet."""
-    return (packet[9], packet[4 * (packet[0] & 15):]) if packet[0] >> 4 == 4 else (packet[6], packet[40:])
+    if packet[0] >> 4 == 4:
+        return packet[9], packet[4 * (packet[0] & 15):]
+    if packet[6] == socket.IPPROTO_DSTOPTS:
+        return packet[40], packet[40 + WRAPPING:]
+    return packet[6], packet[40:]
 
 
 def probe_number(packet: bytes) -> int | None:

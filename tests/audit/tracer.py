@@ -14,6 +14,7 @@ from rig import Router
 from rig.packets import EVERY_PROTOCOL, IPV4, IPV6, SO_RCVBUFFORCE
 
 from . import frames
+from .frames import WRAPPING
 from .record import Clock, Loop, Record
 
 READING_S = 0.05
@@ -42,7 +43,7 @@ class Tracer:
         self._hops: dict[int, list[tuple[int, int]]] = defaultdict(list)  # of each probe: its age, and where
         self._loops: list[Loop] = []
         for number, router in enumerate(routers):
-            for kind, port_at in [(IPV4, 20), (IPV6, 40)]:
+            for kind, port_at in [(IPV4, 20), (IPV4, 20 + WRAPPING), (IPV6, 40), (IPV6, 40 + WRAPPING)]:
                 listener = router.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(EVERY_PROTOCOL))
                 _listen(listener, kind, port_at)
                 self._listeners.append((number, listener))
