@@ -71,7 +71,8 @@ class District:
         """Control frames are lost, unicasts after two retries. Probes are not, so one that is lost tells."""
         for near, far in [(a, b), (b, a)]:
             loss = self._loss[near, far]
-            rules = "drop" if near in deaf else "\n".join(
+            self.routers[near].lose(f"to-r{far}", near in deaf)
+            rules = "\n".join(
                 f"ip6 saddr fe80::/10 ip6 daddr {match} ff00::/8 "
                 f"numgen random mod 10000 < {int(share * 1e4) + 1} drop"
                 for match, share in [("==", loss), ("!=", loss ** 3)])

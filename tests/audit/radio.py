@@ -2,6 +2,7 @@
 
 import contextlib
 import socket
+import time
 from typing import Callable
 
 from rig import Router
@@ -18,7 +19,7 @@ class Radio(Device):
         self.control.bind(str(router.folder / "hostapd"))
         self.control.setblocking(False)
         router.settings.update(access="wlan0", hostapd=[router.folder / "hostapd"])
-        self._listed: set[int] = set()
+        self._listed: dict[int, float] = {}  # since when
         self._listener = ""
 
     def _say(self, text: str, to: str) -> None:
@@ -28,8 +29,13 @@ class Radio(Device):
     def set_listed(self, phone: int, listed: bool) -> None:
         """As in hostapd, a phone that returns while it is still listed makes no event."""
         if listed != (phone in self._listed):
-            self._listed ^= {phone}
+            if not self._listed.pop(phone, None):
+                self._listed[phone] = time.monotonic()
             self._say(f"<3>AP-STA-{'' if listed else 'DIS'}CONNECTED {mac_of(phone).hex(':')}", self._listener)
+
+    def _entry(self, phone: int) -> str:
+        seconds = int(time.monotonic() - self._listed[phone])
+        return f"{mac_of(phone).hex(':')}\nflags=[AUTHORIZED]\nconnected_time={seconds}\n"
 
     def serve(self, deauthenticate: Callable[[int], None]) -> None:
         request, asker = self.control.recvfrom(256)
@@ -37,7 +43,7 @@ class Radio(Device):
         phone = phone_of(octets(words[0])) if words and command != "SET" else -1
         if command in ("STA-FIRST", "STA-NEXT"):
             later = [other for other in self._listed if other > phone]
-            self._say(f"{mac_of(min(later)).hex(':')}\nflags=[AUTHORIZED]\n" if later else "", asker)
+            self._say(self._entry(min(later)) if later else "", asker)
             return
         self._say({"PING": "PONG\n", "GET_CONFIG": "bssid=02:00:00:00:00:00\n"}.get(command, "OK\n"), asker)
         if command == "ATTACH":

@@ -23,6 +23,17 @@ def test_loss_is_applied_in_one_direction(net: Network) -> None:
     a.wait_to_ping("192.0.2.2")
 
 
+def test_a_cut_stops_the_packets_that_routers_forward_for_phones(net: Network) -> None:
+    routers = net.line(2)
+    net.start(*routers)
+    near, far = (net.phone(f"at-{router.name}", router) for router in routers)
+    near.lease()
+    near.wait_to_ping(far.lease())
+    with routers[0].paused(), routers[1].paused():  # so that the routes stay
+        net.links[0].cut()
+        assert not near.pings(far.address)
+
+
 def test_a_phone_hears_only_the_router_that_it_is_at(net: Network) -> None:
     first, second = net.line(2)
     phone = net.phone("phone", first)

@@ -25,12 +25,8 @@ class Link:
 
     def set_loss(self, forward: float, back: float | None = None) -> None:
         """The share of frames lost from a to b, and back (the same, if left out). Nothing retries them."""
-        for node, interface, loss in [(self.b, self.b_interface, forward),
-                                      (self.a, self.a_interface, forward if back is None else back)]:
-            rule = "drop" if loss >= 1 else f"numgen random mod 1000 < {round(loss * 1000)} drop"
-            table = f"netdev loss-{interface}"
-            node.nft(f'table {table}\ndelete table {table}\ntable {table} {{\nchain in {{\n'
-                     f'type filter hook ingress device "{interface}" priority -500\n{rule}\n}}\n}}\n')
+        self.b.lose(self.b_interface, forward)
+        self.a.lose(self.a_interface, forward if back is None else back)
 
     def cut(self) -> None:
         """With no carrier signal."""

@@ -8,8 +8,9 @@ import signal
 import socket
 import subprocess
 from pathlib import Path
-from typing import Iterator
+from typing import BinaryIO, Iterator
 
+from .loss import attach_loss
 from .waiting import wait_for
 
 Argument = str | int | Path
@@ -71,6 +72,7 @@ class Process:
 
 class Node:
     def __init__(self, name: str, folder: Path) -> None:
+        self._losses: dict[str, BinaryIO] = {}
         self.name = name
         self.folder = folder  # for its files and logs; the test sees it under the same path
         self._processes: list[Process] = []
@@ -88,6 +90,8 @@ class Node:
         self.sysctl("net.ipv4.conf.default.rp_filter", 0)
 
     def close(self) -> None:
+        for loss in self._losses.values():
+            loss.close()
         for process in self._processes:
             process.stop(signal.SIGKILL)
         self._holder.communicate()
@@ -148,6 +152,12 @@ class Node:
 
     def nft(self, rules: str) -> None:
         self.run("nft -f -", stdin=rules)
+
+    def lose(self, interface: str, share: float) -> None:
+        """Of the frames that come in by that interface."""
+        with self._losses.pop(interface, contextlib.nullcontext()), self.inside():
+            if share:
+                self._losses[interface] = attach_loss(interface, share)
 
     def pings(self, address: str) -> bool:
         return self.attempt("ping", "-n", "-c1", "-W0.5", address).returncode == 0
