@@ -362,6 +362,8 @@ Verdict Presence::seek(Station& station, Ipv4 address) {
       clones_.suspect(station.phone, address, other);
     // Two phones use one address on credit. Each gets a lease of its own if it is made to ask.
     if (!own && station.use.standing(address).unclaimed()) {
+      // The other may have a claim, which its location has outrun. Then there is a conflict to report.
+      if (station.last_shared > context_.now - kFresh) return wait_until(station.last_shared + kFresh);
       if (station.last_shared > context_.now - kMerge) {
         station.evictions.evict(where.heard);
         return wait_until(station.last_shared + kMerge);

@@ -591,6 +591,18 @@ TEST_F(OnePhone, OneOnCreditIsNotThrownOffForAnotherThatHasLongBeenSilent) {
   EXPECT_TRUE(hosts(2, walker));
 }
 
+TEST_F(OnePhone, OneOnCreditIsNotThrownOffWhileARivalsClaimMayBeOnItsWay) {
+  Phone& walker = stranger(2, kOther);
+  Phone& rival = stranger(3, kOther);
+  roam(walker, 0);
+  run(1s);
+  roam(rival, 1);
+  run(150ms);
+  EXPECT_EQ(walker.thrown_off + rival.thrown_off, 0);
+  run(2s);
+  EXPECT_GT(walker.thrown_off + rival.thrown_off, 0);
+}
+
 TEST_F(OnePhone, OneOnCreditIsNotThrownOffForASilentOneAtTheSameRouter) {
   Phone& gone = stranger(2, kOther);
   roam(gone, 0);
