@@ -62,7 +62,7 @@ INLINE int answer(__sk_buff* frame, const Packet& packet, const Address& from, _
   sum = checksum(sum_of(body, pseudo_header));
   if (!store(frame, ETH_HLEN + header_length, body) || !resize(frame, header_length + length))
     return drop(no_error_sent);
-  return go_out_by_hub();
+  return owner_of(packet, packet.source) == tables.outbound ? come_in_by_hub(frame) : go_out_by_hub();
 }
 
 // Turns the packet into an error about it, from the gateway's address.
