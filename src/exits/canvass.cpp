@@ -22,7 +22,7 @@ void Canvass::open(Ipv4 address) {
 }
 
 bool Canvass::owes(const mesh::Borders::Entry& border, const Inquiry& inquiry) {
-  return border.anchor && border.translates && std::ranges::count(inquiry.answered, border.exit) == 0;
+  return border.anchor && std::ranges::count(inquiry.answered, border.exit) == 0;
 }
 
 Time Canvass::done_at(Ipv4 address) const {

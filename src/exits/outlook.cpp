@@ -58,8 +58,12 @@ bool Outlook::binds(bool v4) const {
 }
 
 bool Outlook::binds(bool v4, ExitId exit) const {
-  const auto found = known_.find(exit);
-  return found != known_.end() ? v4 && found->second.translates : binds(v4);
+  const auto translates = [&](ExitId border) {
+    const auto found = known_.find(border);
+    return found != known_.end() ? v4 && found->second.translates : binds(v4);
+  };
+  // Its address would change as well if the exit that it moved to translated it.
+  return translates(exit) || translates(borders_.best(v4).value_or(exit));
 }
 
 bool Outlook::keeps(ExitId exit, bool v4) const {

@@ -278,6 +278,9 @@ void InterfaceSetup::set_up_forwarding() {
     const std::string accept_ra = "ipv6/conf/" + uplink->name + "/accept_ra";
     undo_.sysctls().read(accept_ra) != "0" ? set(*uplink, "ipv6", "accept_ra", "2")
                                            : undo_.forget_sysctl(accept_ra);
+    // An untranslated connection may go by another border for a while, and come back beyond its window.
+    const std::string liberal = "netfilter/nf_conntrack_tcp_be_liberal";
+    if (Sysctls::exists(liberal)) note_change(0, undo_.set_sysctl(liberal, "1"));
   }
   const Link all{.name = "all"};
   set(all, "ipv4", "rp_filter", "0");
