@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "admin/management.hpp"
+#include "linux/bpf/checks.hpp"
 #include "linux/kernel/exits.hpp"
 #include "linux/kernel/networks.hpp"
 #include "linux/kernel/routes.hpp"
@@ -152,10 +153,12 @@ void Chains::from_district() {
   rule(kClampSegments);
   rule("ct state established oifname {uplink} accept");  // nearly every packet, so it comes first
   if (policy_.nat) {
+    constexpr const char* kUnknown =
+        "meta nfproto ipv4 ct state new tcp flags & (fin | syn | rst | ack) != syn";
+    rule("{0} @ll,48,32 {1:#x} counter reject with tcp reset comment \"its translation is lost\"", kUnknown,
+         bpf::kMayReset);
     // Under this border's address it would draw a reset, and the connection may yet go on by its own.
-    rule(
-        "meta nfproto ipv4 ct state new tcp flags & (fin | syn | rst | ack) != syn counter drop "
-        "comment \"from the middle of an unknown connection\"");
+    rule("{0} counter drop comment \"from the middle of an unknown connection\"", kUnknown);
     rule(
         "meta nfproto ipv4 oifname {uplink} ct state invalid,untracked counter drop "
         "comment \"NAT would pass over it\"");

@@ -88,6 +88,16 @@ INLINE int leave_district(__sk_buff* frame, const Packet& packet) {
   return come_in_by_hub(frame);
 }
 
+// Segments stray to a wrong border only for a moment. If one comes again after a pause, this is its exit, and
+// it is in vain unless the kernel has its translation.
+INLINE void allow_reset(__sk_buff* frame, const Packet& packet, FlowSet& set, __u64 now, __u32 fingerprint) {
+  if (fingerprint % kFlowKinds != (kFlowIsTcp | kFlowIsV4)) return;
+  if (!packet.wrapping.has(kExit) && tables.steering.wraps != 0) return;
+  const __u32 beat = FlowSet::beat_of(now);
+  const FlowSet::Entry* flow = set.find(beat, fingerprint);
+  if (flow != nullptr && flow->idle(beat) > 1) store(frame, ETH_ALEN, swapped(kMayReset));
+}
+
 // Records the flow, so that its phone's next router can find it. False if the packet is a wrong guess.
 INLINE bool may_let_out(__sk_buff* frame, const Packet& packet) {
   const __u32 owner = owner_of(packet, packet.source);
@@ -95,7 +105,10 @@ INLINE bool may_let_out(__sk_buff* frame, const Packet& packet) {
   const FlowOfPacket flow = flow_of(frame, packet, owner);
   const bool guess = packet.wrapping.has(Wrapping::kGuess);
   FlowSet* set = guess ? lookup<FlowSet>(&let_out_flows, &owner) : find_or_add(&let_out_flows, owner);
-  return set != nullptr ? set->let_out(flow_clock(), flow.fingerprint, flow.role, guess) : !guess;
+  if (set == nullptr) return !guess;
+  const __u64 now = flow_clock();
+  if (!guess) allow_reset(frame, packet, *set, now, flow.fingerprint);
+  return set->let_out(now, flow.fingerprint, flow.role, guess);
 }
 
 // For a packet on its way to a phone. A provider's gateway or resolver answers even when the internet is

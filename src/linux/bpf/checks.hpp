@@ -12,4 +12,7 @@ inline constexpr __u32 kCheckSource = 0;
 // not look at phones' packets.
 inline constexpr __u16 kCheckAnswer = 0x88b5;
 
+// The start of the source MAC address of a TCP segment that the firewall may answer with a reset.
+inline constexpr __u32 kMayReset = 0xfe525354;
+
 }  // namespace tidemesh::bpf
