@@ -12,6 +12,11 @@ def route_pool_to(district: Providers, border: Router) -> None:
     district.server.run(f"ip route add {POOL} via {district.public_address(border)}")
 
 
+def exit_of(router: Router) -> str:
+    chosen = router.ctl("status")["exit_ipv4"]
+    return str(chosen["name"]) if chosen else ""
+
+
 def test_an_untranslated_connection_does_not_move_to_a_border_with_nat(net: Network) -> None:
     district = Providers(net)
     routed = district.borders[0]
@@ -43,7 +48,7 @@ def test_a_connection_outlives_a_time_in_which_its_border_saw_only_the_answers(n
     near, far = connect(district.server, SERVER, phone)
     with near, far:
         with routed.paused():
-            wait_for("another exit", lambda: district.lamps[1].ctl("status")["way_out_ipv4"] != "working")
+            wait_for("another exit", lambda: exit_of(district.lamps[1]) == district.borders[1].name)
             near.sendall(bytes(5000))
             assert far.recv(1)
             time.sleep(1)  # After this, the phone repeats only the first segment.
