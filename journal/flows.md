@@ -82,3 +82,19 @@ Each router makes one inquiry for its own flows as it starts, so `rush` needed a
 - **That a set from an earlier visit can only help.** It brought closed connections back as open, for two hours, and filled a phone's set in 90 s.
 - **That the rhythm test would be rare.** It applies to every arrival while any border is out of reach, which probably explains most of the storm's inquiries and packets sent again.
 - **That a border's firewall can simply reset TCP that its NAT does not know.** An unwrapped packet can reach the wrong border, if a second border's default route arrives before its standing.
+
+## A full set
+
+The first sets never pushed out a flow that had been used in the last 30 s. On real daemons, with four new flows between faults, a set was full within 90 s. A call then landed in the overflow, which waits only 1 s for a lost exit.
+Four runs of four broke a call, after 80 to 220 s.
+
+| Option | Result |
+|---|---|
+| Seven rows and not three | Not built. It doubles a border's memory, no longer fits one message, and only moves the bound. |
+| Forget the least recently used, as a NAT does | Not built. A phone with 200 live connections would lose most of them at every roam. |
+| **Push out a flow that has its overflow's exit** | Chosen. That forgets nothing, and a flow in use takes a place back with its next packet, so no ages need comparing. The same run lasted 409 s, or 120 faults. |
+
+What ended that run was most likely a second fault, which a short test then showed. A phone walked across a cut to a border that had once overflowed, and the router there took that overflow for the call's exit.
+An overflow names no flows, so it now counts only on the old router's word, or when every border has answered.
+
+Linux 6.1 refused the first build: clang had turned the row's number into a mask, for which that verifier's bound is one row too high. 7.3 loaded it.
