@@ -46,7 +46,7 @@ include(CMakeDependentOption)
 cmake_dependent_option(TIDEMESH_STATIC "Link most of tidemeshd's libraries statically" ON
   "NOT TIDEMESH_SANITIZE;NOT CMAKE_CROSSCOMPILING" OFF)
 add_compile_options(-ffunction-sections -fdata-sections)
-pkg_check_modules(CORE REQUIRED nettle libb2 zlib)
+pkg_check_modules(CORE REQUIRED hogweed nettle libb2 zlib)
 
 # The protocol core: no I/O, clock, threads or globals.
 file(GLOB CORE_SOURCES CONFIGURE_DEPENDS

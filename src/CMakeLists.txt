@@ -60,7 +60,8 @@ add_executable(tidemeshd daemon/main.cpp)
 target_link_libraries(tidemeshd PRIVATE tidemesh_shell -Wl,--gc-sections)
 if(TIDEMESH_STATIC)
   # Debian has no static libmnl, so libmnl and the C library stay shared.
-  target_link_libraries(tidemeshd PRIVATE tidemesh_core -l:libbpf.a -l:libelf.a -l:libnettle.a -l:libb2.a -l:libz.a
+  target_link_libraries(tidemeshd PRIVATE tidemesh_core -l:libbpf.a -l:libelf.a -l:libhogweed.a -l:libgmp.a
+    -l:libnettle.a -l:libb2.a -l:libz.a
     -static-libstdc++ -static-libgcc -Wl,--as-needed -Wl,-z,now -Wl,-z,pack-relative-relocs)
 endif()
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/address.hpp"
+#include "base/signature.hpp"
 #include "base/time.hpp"
 
 namespace tidemesh {
@@ -84,6 +85,9 @@ struct Settings {
   // netlink call, which was not timed; turn it on for SSH or metrics over the mesh (journal/operator.md).
   std::optional<Prefix> management;
   uint8_t uplink_preference = 100;  // new connections take the working border that has the highest
+  // Lets routers tell the operator's word from a thief's. Off because only the operator can make the key; set
+  // it in any district whose routers can be stolen.
+  std::optional<PublicKey> operator_key;
 
   Seconds tentative_lease() const { return std::min<Seconds>(120s, lease / 2); }
 };

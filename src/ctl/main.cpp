@@ -3,6 +3,7 @@
 #include "backup/restore.hpp"
 #include "commands/client.hpp"
 #include "ctl/tables.hpp"
+#include "daemon/operator_key.hpp"
 
 namespace {
 
@@ -11,6 +12,7 @@ using namespace tidemesh;
 struct Options {
   std::string socket = "/run/tidemesh/control";
   bool json = false;
+  std::string operator_key;  // the path of the secret
   Json request;
 };
 
@@ -53,6 +55,11 @@ int run(Options options) {
   const std::string command = options.request["command"];
   if (command == "restore") {
     backup::restore(options.request["what"], options.socket, options.request.contains("force"));
+    return 0;
+  }
+  if (command == "new-operator-key") {
+    fmt::print("operator_key = \"{}\"\n", to_hex(shell::make_operator_key(options.request["what"])));
+    flush_output();
     return 0;
   }
   if (command == "find") options.request["exits"] = true;
@@ -117,6 +124,10 @@ void declare_commands(CLI::App& app, Json& request) {
   text(restore, "what", "A folder, a tar file, or - for a tar file on standard input")->required();
   restore->add_flag_callback(
       "--force", [&] { request["force"] = true; }, "Even if another router made it");
+  text(app.add_subcommand("new-operator-key",
+                          "Make the operator's secret, and print the line for tidemesh.toml"),
+       "what", "The file to make, which belongs on no router")
+      ->required();
   CLI::App* monitor = app.add_subcommand("monitor", "Print events as they happen");
   monitor
       ->add_option_function<std::vector<std::string>>(
@@ -136,6 +147,8 @@ int main(int argc, char** argv) try {
   app.set_version_flag("--version", "tidemeshctl " TIDEMESH_VERSION);
   app.add_option("-s,--socket", options.socket, "The daemon's control socket")->capture_default_str();
   app.add_flag("--json", options.json, "Print JSON");
+  app.add_option("--operator-key", options.operator_key,
+                 "The operator's secret file, for commands that sign");
   declare_commands(app, options.request);
   try {
     app.parse(argc, argv);

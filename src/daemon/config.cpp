@@ -21,6 +21,7 @@ constexpr auto kKeys = std::to_array<std::string_view>({"name",
                                                         "mesh",
                                                         "access",
                                                         "key_file",
+                                                        "operator_key",
                                                         "authentication",
                                                         "mac_algorithm",
                                                         "routes",
@@ -95,15 +96,6 @@ Pool read_pool(const ConfigFile& file) {
   return pool;
 }
 
-std::optional<Key> parse_key(std::string_view digits) {
-  Key key{};
-  if (digits.size() != 2 * key.size()) return std::nullopt;
-  for (size_t i = 0; i < key.size(); ++i) {
-    if (!parse_number(digits.substr(2 * i, 2), key[i], 16)) return std::nullopt;
-  }
-  return key;
-}
-
 std::vector<Key> read_key_file(const Value& value) {
   const std::string path = value.path();
   std::string text;
@@ -136,6 +128,11 @@ void read_authentication(const ConfigFile& file, Settings& settings) {
     settings.keys = read_key_file(file.require("key_file", R"("/etc/tidemesh/key")"));
   } else if (const auto key_file = file.find("key_file")) {
     key_file->refuse("is not used while authentication = false; remove one of the two");
+  }
+  if (const auto value = file.find("operator_key")) {
+    settings.operator_key = parse_key(value->text());
+    if (!settings.operator_key)
+      value->refuse("must be the 64 hex digits that tidemeshctl new-operator-key printed");
   }
   if (const auto value = file.find("mac_algorithm")) {
     settings.mac_algorithm = value->one_of({"blake2s128", "hmac-sha256"}) == 0 ? MacAlgorithm::blake2s128
