@@ -50,7 +50,10 @@ daemon that chose an end knows that the lost time came before it, so that daemon
 
 ## Flash
 
-A sync for each admission would write a 4 kB page each time: 1 GB a day (reckoned). With a ration of writes, a day has 173, of 4.0 MB in all, half of which is one replacement of the file. A small district never uses up its ration, so there `admit` answers after the sync.
+A sync for each admission would write a 4 kB page each time: 1 GB a day (reckoned). With a ration of writes, a day has 173, of 4.0 MB in all, half of which is one replacement of the file.
+
+**Wrong guess.** That the ration could also cover the router that gives an admission, if `--json` said so. A tester gave twelve real daemons 45 admissions in a minute and ended one, each with exit status 0, and then killed them all.
+32 came back, with the ended one among them. So that router now syncs before it answers, as for a ban, and only the copies are rationed. The portals share the 1 GB among them, and a lamppost writes no more than before.
 
 The ration was at first for all writes. A real daemon that caught up from nothing spent it in the first second, and then held 2 MB of unwritten records for ten minutes: 4.5 MB in all. A write of 64 kB now needs no ration, which left 2.6 MB.
 

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "admin/admin.hpp"
+#include "commands/confirmation.hpp"
 #include "records/admissions.hpp"
 
 namespace tidemesh::shell {
@@ -10,8 +11,6 @@ namespace {
 
 // tidemeshctl waits 15 s for an answer.
 constexpr Duration kCaughtUpWithin = 10s;
-// A visitor is waiting, and loses little if the admission is not saved.
-constexpr Duration kSavedWithin = 2s;
 
 Seconds length_in(const Json& request) {
   const std::string text = request.value("length", "24h");
@@ -97,12 +96,8 @@ Reply AdmissionCommands::admit(const Visitor& visitor, Seconds length) {
   if (!records::admit(admin.records, visitor.phone, length))
     return failure("this router has no room for more admissions; give shorter ones");
   if (visitor.router) admin.replicator.rush(name, {*visitor.router});
-  return Reply::later(
-      [phone = visitor.phone, length, saved = files_.save_expiring(), asked = os::now()]() -> Answer {
-        const bool synced = saved && (*saved)();
-        if (saved && !synced && os::now() - asked < kSavedWithin) return nullptr;
-        return one_object({{"phone", phone}, {"remaining_s", length.count()}, {"saved", synced}});
-      });
+  return confirmation(files_.disk(), one_object({{"phone", visitor.phone}, {"remaining_s", length.count()}}),
+                      files_.save_expiring());
 }
 
 // RFC 8908 §5.

@@ -58,9 +58,9 @@ void RecordFiles::poll_expiring() {
                                     : disk_.append(expiring_path_, std::move(write->bytes));
 }
 
-std::optional<os::Disk::Receipt> RecordFiles::save_expiring() {
+os::Disk::Receipt RecordFiles::save_expiring() {
   const bool unwritten = expiring_.has_unwritten();
-  if (unwritten && !expiring_.may_write()) return std::nullopt;
+  if (unwritten) expiring_.hurry();
   return [this, write = writes_begun_ + (unwritten ? 1 : 0)] { return writes_done_ >= write; };
 }
 

@@ -15,8 +15,8 @@ class RecordFiles {
   void save_all();
   // These say when the records, as they are now, are synced.
   os::Disk::Receipt save_lasting();
-  // Nothing if the ration of writes is used up, so that it will take minutes.
-  std::optional<os::Disk::Receipt> save_expiring();
+  os::Disk::Receipt save_expiring();
+  os::Disk& disk() const { return disk_; }
 
  private:
   void load_lasting(Bytes file);

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "commands/confirmation.hpp"
 #include "upgrade/switch_order.hpp"
 
 namespace tidemesh::shell {
@@ -9,8 +10,6 @@ namespace {
 
 // With its links, a router takes several lines.
 constexpr size_t kPageRouters = 16;
-// tidemeshctl waits 15 s for an answer, which may include a survey.
-constexpr Duration kSavedWithin = 8s;
 
 Mac mac_in(const Json& request) {
   const std::string what = request.value("what", "");
@@ -82,18 +81,7 @@ Time OperatorCommands::poll() {
 }
 
 Reply OperatorCommands::once_saved(Answer answer) {
-  return once_saved(std::move(answer), record_files_.save_lasting());
-}
-
-Reply OperatorCommands::once_saved(Answer answer, os::Disk::Receipt saved) {
-  return Reply::later([this, answer = std::move(answer), saved = std::move(saved),
-                       asked = os::now()]() -> Answer {
-    if (saved()) return answer;
-    if (os::now() - asked < kSavedWithin) return nullptr;
-    const std::string problem = disk_.problem(os::now());
-    return failure("the order is in force, but a power cut could undo it until this router has saved it: " +
-                   (problem.empty() ? "the disk is slow" : problem));
-  });
+  return confirmation(disk_, std::move(answer), record_files_.save_lasting());
 }
 
 void OperatorCommands::add_to_status(Json& status) {
@@ -143,7 +131,7 @@ std::optional<Reply> OperatorCommands::on_request(const std::string& command, co
   if (command == "trace") return trace(request.value("what", ""));
   if (command == "history") return history(request);
   if (command == "forget")
-    return once_saved(once(std::string(kEnd)), roster_.forget(request.value("what", "")));
+    return confirmation(disk_, once(std::string(kEnd)), roster_.forget(request.value("what", "")));
   if (command == "switch") return switch_all(request);
   if (command == "bans") return Reply{list_bans()};
   if (command == "ban") return ban(request);

@@ -43,7 +43,6 @@ class OperatorCommands {
   // Holds the answer back until the lasting records, as they are now, are synced. If that fails, it says so
   // instead.
   Reply once_saved(Answer answer);
-  Reply once_saved(Answer answer, os::Disk::Receipt saved);
   Reply surveyed(bool links, std::function<Answer()> make);
   Answer routers();
   Answer topology();

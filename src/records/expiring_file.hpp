@@ -21,10 +21,8 @@ class ExpiringFile final : RecordSet::Watcher {
 
   // Merges a file that has taken its place, or a backup's.
   void on_found(Bytes file);
-  // The next write is not to wait, as before a stop.
+  // The next write is not to wait, as before a stop or a confirmation.
   void hurry() { hurried_ = true; }
-  // Whether the ration allows one.
-  bool may_write() const;
   // The last one must have succeeded, or have been ended by on_found().
   std::optional<Write> next_write();
   bool has_unwritten() const { return replace_ || !fresh_.empty() || !unwritten_.empty(); }
@@ -34,6 +32,7 @@ class ExpiringFile final : RecordSet::Watcher {
  private:
   void on_record(const Record& record) override;
   void load(Bytes file);
+  bool may_write() const;
   size_t needed_bytes() const;
   void pack_fresh();
 

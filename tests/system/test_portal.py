@@ -11,6 +11,7 @@ from rig.border import SERVER, SERVER6, add_border, add_internet, wait_for_state
 from rig.browser import chromium
 from rig.portal import (NEWS, PAGE, PORTAL, PORTAL6, SETTINGS, SITES, accept, ask_api, fetch, is_captive,
                         is_online, join, serve_news, serve_portal)
+from rig.tracing import traced
 
 VISITOR = "02:00:00:00:99:01"
 
@@ -181,7 +182,8 @@ def test_an_old_disk_brings_back_no_admission_that_has_ended(net: Network) -> No
     desk, spare = routers = net.line(2)
     net.start(*routers)
     lengths = {VISITOR: "1h", "02:00:00:00:99:02": "5s", "02:00:00:00:99:03": "7d"}
-    assert all(spare.ctl("admit", phone, length)["saved"] for phone, length in lengths.items())
+    for phone, length in lengths.items():
+        spare.ctl("admit", phone, length)
     wait_for("the admissions to spread", lambda: admitted_at(desk).keys() == lengths.keys())
     spare.kill()
     desk.ctl("unadmit", "02:00:00:00:99:03")
@@ -191,6 +193,35 @@ def test_an_old_disk_brings_back_no_admission_that_has_ended(net: Network) -> No
     assert "02:00:00:00:99:03" in admitted_at(spare)
     net.start(desk)
     wait_for("both to agree", lambda: list(admitted_at(spare)) == list(admitted_at(desk)) == [VISITOR])
+
+
+def test_a_power_cut_undoes_nothing_that_a_busy_portal_has_confirmed(net: Network) -> None:
+    portal, other = routers = net.line(2)
+    net.start(*routers)
+    phones = [f"02:00:00:00:99:{number:02x}" for number in range(50)]  # more than the ration of writes
+    for phone in phones:
+        portal.ctl("admit", phone)
+    portal.ctl("unadmit", phones.pop(0))
+    for router in routers:
+        router.kill()
+    net.start(*routers)
+    assert list(admitted_at(portal)) == phones
+    wait_for("both to agree", lambda: list(admitted_at(other)) == phones)
+
+
+def test_an_admission_that_cannot_be_saved_holds_but_is_not_confirmed(net: Network) -> None:
+    portal, other = routers = net.line(2)
+    net.start(*routers)
+    with traced(portal, "-f", "-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:error=ENOSPC"):
+        answer = portal.attempt(BUILD / "tidemeshctl", "admit", VISITOR)
+        assert answer.returncode == 1 and "No space left" in answer.stderr
+        assert list(admitted_at(other)) == [VISITOR]
+    wait_for("the disk to be well", lambda: not portal.attempt(
+        BUILD / "tidemeshctl", "admit", "02:00:00:00:99:02").returncode)
+    for router in routers:
+        router.kill()
+    net.start(portal)
+    assert VISITOR in admitted_at(portal)
 
 
 def test_a_backup_restores_admissions(net: Network) -> None:
