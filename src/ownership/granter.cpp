@@ -302,6 +302,11 @@ void Granter::borrow(Environment& env, Exchange& exchange, std::optional<Ipv4> a
 void Granter::refuse(Environment& env, Exchange& exchange, const Standing& standing) {
   const LeaseRequest request = exchange.request;
   if (!request.has_no_lease()) env.report_barred(request.phone, *request.address);
+  // A rival that is in its margin may have run out before this lease was granted.
+  if (standing.own && standing.barred()) {
+    const Duration left = env.standing(standing.rival->phone, *request.address).lapses - env.now();
+    if (left <= table::kMargin) return env.wake(request.phone, left);
+  }
   const bool may_be_firm = (standing.own && standing.own->firm()) ||
                            (!request.has_no_lease() && !(standing.own && env.still_tentative(request)));
   if (may_be_firm && !exchange.confirmation.fresh(env, request.phone, exchange.ticket)) return;

@@ -40,12 +40,19 @@ def test_a_lease_that_ended_before_a_grant_is_no_rival(ended: float, excused: bo
     assert fails("address_kept.not_refused", record) != excused
 
 
-@pytest.mark.parametrize("router, refused, excused", [(5, 51, True), (5, 52, False), (11, 51, False)])
-def test_a_lease_that_has_run_out_is_a_rival_only_in_its_margin_and_across_a_split(router: int, refused: int,
-                                                                                   excused: bool) -> None:
+@pytest.mark.parametrize("router, read, excused", [(5, 51, True), (5, 52, False), (11, 51, False)])
+def test_a_lease_that_has_run_out_is_the_holder_only_in_its_margin_and_across_a_split(router: int, read: int,
+                                                                                      excused: bool) -> None:
     record = correct()
-    seen(ack(33, 4, router, D, 16), ack(49.6, 5, 10, D, TENTATIVE), nak(refused, 5, 10, D))(record)
-    assert fails("address_kept.not_refused", record) != excused
+    seen(ack(33, 4, router, D, 16), ack(49.6, 5, 10, D, TENTATIVE))(record)
+    said(read, 10, firm_row(read, D, 4, 33, router))(record)
+    assert fails("address_kept.holder", record) != excused
+
+
+def test_a_lease_in_its_margin_excuses_no_refusal() -> None:
+    record = correct()
+    seen(ack(33, 4, 5, D, 16), ack(49.6, 5, 10, D, TENTATIVE), nak(51, 5, 10, D))(record)
+    assert fails("address_kept.not_refused", record)
 
 
 @pytest.mark.parametrize("how, excused", [("declined", False), ("released", True)])

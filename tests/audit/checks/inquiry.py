@@ -165,7 +165,7 @@ class Inquiry:
         whole = stay and max(stay.online, hold.start) <= start and end < min(stay.end, hold.end)
         return stay if whole else None
 
-    def rivals(self, hold: Hold, judge: int, t: float) -> list[Claim]:
+    def rivals(self, hold: Hold, judge: int, t: float, margins: bool = True) -> list[Claim]:
         """Other phones' claims on the address that this router may rightly have weighed against the hold.
 
         One that ended before the hold began is none, unless the router need not know of the hold.
@@ -176,7 +176,7 @@ class Inquiry:
         return [claim for claim in claims
                 if hold.start < claim.end + FLIGHT_S or not (known or self._seen_to_end(claim, judge, t))
                 or self._back_unawares(claim, hold, judge, t) or self._declined_unawares(claim, hold, judge, t)
-                or self._in_its_margin(claim, hold, t)]
+                or margins and self._in_its_margin(claim, hold, t)]
 
     def _in_its_margin(self, claim: Claim, hold: Hold, t: float) -> bool:
         """A claim does not say how late its ACK was. The hold was granted across a split from it."""

@@ -228,7 +228,7 @@ def made_to_ask(case: Inquiry, hold: Hold, refusal: Sight) -> bool:
 def check_refusal(case: Inquiry, hold: Hold, refusal: Sight) -> None:
     t, judge = refusal.t, refusal.router
     what = f"router {judge} turned {hold} away ({refusal.saw})"
-    rivals = case.rivals(hold, judge, t)
+    rivals = case.rivals(hold, judge, t, margins=False)
     case.require("address_kept.not_refused", rivals, t, f"{what} with no rival", hold)
     if rivals:
         case.require("conflict_settled.firm_wins", case.betters(hold, judge, t), t,

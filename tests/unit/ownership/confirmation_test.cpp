@@ -53,5 +53,18 @@ TEST_F(Confirming, ARefusalDoesNotRestOnAnAnswerFromBeforeACut) {
   EXPECT_EQ(naks, 0);
 }
 
+TEST_F(Confirming, ARenewalOutwaitsARivalWhoseLeaseHasJustRunOut) {
+  const Ipv4 address = address_of(kOther);
+  claims.push_back(
+      {table::until_for(time, 0s), address, 7, 7, 0, Mac{{6, 0, 0, 0, 0, 2}}, Claim::State::firm});
+  claims.push_back({table::until_for(time, 2min), address, 8, 8, 0, kPhone, Claim::State::tentative});
+  ask(Kind::renewing, address);
+  for (const Time end = time + table::kMargin + 200ms; time < end; pass(100ms)) {
+    if (ballot) confirm_by(true);
+  }
+  EXPECT_EQ(naks, 0);
+  EXPECT_THAT(acks, ElementsAre(1h));
+}
+
 }  // namespace
 }  // namespace tidemesh::ownership
