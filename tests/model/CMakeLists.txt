@@ -58,3 +58,8 @@ fails_without(dated_grant ${lagging_clock})
 
 add_test(NAME model.without_a_guard_on_endings COMMAND tidemesh-model --unguarded --resident --requests 1 --late-endings 1)
 set_tests_properties(model.without_a_guard_on_endings PROPERTIES PASS_REGULAR_EXPRESSION ": invariant 2")
+
+# A limit (journal/limits-of-leases.md).
+add_test(NAME expected_to_fail.model.renewal_crosses_a_decline
+         COMMAND tidemesh-model --resident --unlisted --apart --rebooted --requests 2 --late-endings 1)
+set_tests_properties(expected_to_fail.model.renewal_crosses_a_decline PROPERTIES PASS_REGULAR_EXPRESSION ": invariant 2")

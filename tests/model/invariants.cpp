@@ -62,8 +62,7 @@ const char* fault_in_lease(const World& world, Index index, bool agreed) {
         (standing.own->generation != 0 || !owner_unasked))
       return "4: a running firm lease is beaten";
     const bool lost = !one_fragment && standing.rival;
-    const bool whole = standing.lapses >= lease.until || (history.renewal_crossed && standing.own);
-    if (agreed && (lease.witnessed || !history.disk_lost) && !lost && !whole)
+    if (agreed && (lease.witnessed || !history.disk_lost) && !lost && standing.lapses < lease.until)
       return "2: an acknowledged lease is gone";
   }
   return nullptr;

@@ -131,10 +131,6 @@ void request(World& world, const Bounds& bounds, Index index, Index at, Kind kin
   phone.asking_at = at;
   if (phone.request.has_no_lease()) phone.lease.reset();
   Turn turn(world, bounds, at);
-  if (kind == Kind::renewing && world.history.declined) {
-    const auto own = turn.standing(mac_of(index), *address).own;
-    world.history.renewal_crossed |= own && own->running() && !own->firm();
-  }
   turn.rules().granter.on_request(turn, phone.request);
 }
 
@@ -314,7 +310,6 @@ void Steps::of_phone(Index index, Index at) const {
   const auto ends_unread = [&](Claim::State how) {
     return [=, this](World& next) {
       next.phones[index] = {.request = {.transaction = phone.request.transaction}};
-      next.history.declined |= how == Claim::State::declined;
       Turn turn(next, bounds_, at);
       turn.begin({.kind = Pending::Kind::ending,
                   .to = turn.self(),

@@ -112,13 +112,11 @@ struct History {
   bool disk_lost = false;
   bool overtaken = false;  // a Borrow came after its GiveBack or its claim, so only a recall ends the loan
   bool forgetful_lent = false;  // so did one whose owner or last borrower had lost its disk
-  bool declined = false;
-  bool renewal_crossed = false;  // a running claim was promoted after that, as if the request had waited
-  uint8_t ever_lent = 0;         // a bit for each address
-  uint8_t ever_started = 0;      // and for each router
+  uint8_t ever_lent = 0;        // a bit for each address
+  uint8_t ever_started = 0;     // and for each router
   auto fields() {
     return std::tie(split, aged_apart, long_alone, stand_in_lent, disk_lost, overtaken, forgetful_lent,
-                    declined, renewal_crossed, ever_lent, ever_started);
+                    ever_lent, ever_started);
   }
 };
 
