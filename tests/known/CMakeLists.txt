@@ -26,15 +26,13 @@ add_test(NAME expected_to_fail.ferry-on-a-full-channel
                          "$0" run ferry.jsonl --engine sim --threads 1]] $<TARGET_FILE:tidemesh-lab>)
 set_tests_properties(expected_to_fail.ferry-on-a-full-channel PROPERTIES PASS_REGULAR_EXPRESSION "roam_reached +BROKEN")
 
-# The merge is at t=50.
-add_test(NAME expected_to_fail.larger-merge-among-slow-routers
-         COMMAND sh -c [[python3 "$1" 56000 >merge.jsonl && "$0" run merge.jsonl --engine sim --threads 1 --quiet --seed 3]]
-                 $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/../scenarios/slow_merge.py)
-set_tests_properties(expected_to_fail.larger-merge-among-slow-routers PROPERTIES PASS_REGULAR_EXPRESSION "t=6[0-9][.][0-9]+ roam_reached")
-
-# Of seeds 2 to 6, only this one shows it.
-add_test(NAME expected_to_fail.new-phone-in-a-crowd-among-slow-routers
-         COMMAND sh -c [[python3 "$1" 56000 >crowd.jsonl && "$0" run crowd.jsonl --engine sim --threads 1 --quiet --seed 2]]
-                 $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/../scenarios/slow_merge.py)
-set_tests_properties(expected_to_fail.new-phone-in-a-crowd-among-slow-routers PROPERTIES
-                     PASS_REGULAR_EXPRESSION "t=[1-4]?[0-9][.][0-9]+ roam_reached")
+# Any change of the wire moves these two to other seeds, so up to twelve are tried. The merge is at t=50.
+function(fails_among_slow_routers name second)
+  add_test(NAME expected_to_fail.${name}
+           COMMAND sh -c [[python3 "$1" 56000 >"$2" && for seed in $(seq 2 13)
+                           do "$0" run "$2" --engine sim --threads 1 --quiet --seed $seed | grep -E "$3" && exit
+                           done]] $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/../scenarios/slow_merge.py
+                   ${name}.jsonl "^t=${second}[.][0-9]+ roam_reached")
+endfunction()
+fails_among_slow_routers(larger-merge-among-slow-routers "6[0-9]")
+fails_among_slow_routers(new-phone-in-a-crowd-among-slow-routers "[1-4]?[0-9]")
