@@ -62,10 +62,10 @@ class Life {
   }
 
   // At some moment from `from` to `to`.
-  bool long_out_of_reach(Duration from, Duration to) const {
+  bool long_lost(Duration from, Duration to) const {
     Duration reached = std::max(opening_->t, from - kExitPatience) - kLook;
     for (Duration t = reached; t <= to; t += kLook) {
-      if (in_reach(t) && !passing_visit(t)) reached = t;
+      if (works(t) && !passing_visit(t)) reached = t;
       if (t - reached >= kExitPatience) return true;
     }
     return false;
@@ -75,8 +75,7 @@ class Life {
   void on_reset(const ConnectionEvent& event) {
     const Duration since = event.t - event.silence - timeline_.reach_limit();
     // The border's NAT has forgotten it, which may show at any later packet.
-    if (timeline_.lost_power(exit(), opening_->t - kLook, event.t) ||
-        !timeline_.has_provider(exit(), since, event.t) || long_out_of_reach(since, event.t)) {
+    if (timeline_.lost_power(exit(), opening_->t - kLook, event.t) || long_lost(since, event.t)) {
       inquiry_.saw("resets_excused");
       inquiry_.saw("connections_ended", event.kind == Kind::ended);
     } else if (event.kind == Kind::ended) {

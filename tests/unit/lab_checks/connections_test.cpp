@@ -36,6 +36,11 @@ std::string provider(double t, bool up) {
                      t, up);
 }
 
+TEST(ConnectionKept, ExcusesOnlyThirtySecondsWithNoProvider) {
+  EXPECT_EQ(violations_of_a_reset(provider(10, false) + provider(39.5, true)), 1);
+  EXPECT_EQ(violations_of_a_reset(provider(10, false) + provider(40.5, true)), 0);
+}
+
 TEST(ConnectionKept, IsBrokenByARouterThatEndsAConnectionEarly) {
   EXPECT_EQ(violations_of_a_reset(split(21, 55, 0), 29s, Kind::ended), 1);
   EXPECT_EQ(violations_of_a_reset(split(19, 55, 0), 31s, Kind::ended), 0);
