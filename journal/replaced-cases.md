@@ -88,3 +88,49 @@ Of the rewritten tests of history, holds and the border's firewall it compared m
 | The quiet WPA3 phone's stale entry comes from a release | A restarted router now clears it. | | As strict: the same 0.1 s, and one connection. It no longer waits for packets at the other router first. |
 | The promise tester's IPv6-only sleeper, which must not be thrown off for a prefix that it gave up across a split | Withdrawn: a sleeper with a lost lease beside a won one is made to reconnect | `sleeper-on-a-lost-lease-that-looks-older`, `AddressKept.LetsASleeperBeThrownOffAtGrowingGapsForAnotherClaimThatHasLost` | Looser by that one deauthentication. The operator's tester saw the phone back in 0.3 s, with the same address. |
 | The audit's `may_be_thrown_off` | It lacked the rule that a sleeper in doubt is made to reconnect, and failed a run for two that met it. | `asked_where_it_is`, with ten hand-made records | A third reader found three ways in which it was wider than the rule. They were closed, and one was then reopened for a start of the phone's own router, as the lab has it; nobody has read that. A sleeper with a lost lease may be thrown off every 10 s, where the gaps should double. |
+
+## Tests and checks that changed with exits, records and OpenWrt's packages
+
+Another model, which wrote none of them, read the differences from 33b59a2a. Of the unit tests of borders, bans and records it compared only the names. Nobody else has read its own changes, each of which is stricter.
+
+### Checkers
+
+| Change | Verdict | What was done |
+|---|---|---|
+| The audit takes a claim for a rival during its 2 s margin | **Looser than need be.** Only a table's holder needed it, but it excused a NAK or a deauthentication too. Routers did send that NAK. | A renewal now [outwaits the margin](limits-of-leases.md#a-finding-in-a-leases-margin), which excuses no refusal. The holder's allowance stays: to rank such a claim lower would let a tentative lease beat a running firm one. |
+| The model's invariant 2 allowed a shorter lease after a crossed renewal | **Looser than need be.** It applied to every search and every phone, and no search of the suite needed it. | It is gone, and all searches hold. The one that meets the limit is an expected failure. |
+| `connection_kept` excuses a reset after a provider's outage | **Looser than the design.** An outage of any length was enough, where connections must wait for 30 s. | It must last 30 s. Of 400 seeds of `explore --exits`, that failed one more, whose reset needs no outage at all: `call-leaves-a-dying-router-while-its-border-is-paused`. |
+| Its other excuses: a border's loss of power, the last border in reach, and a visit of under 2 s across a split | The first is as before. The others are narrow, and in the promise. It is stricter in all: an excuse lapses once the connection works again, and a hang fails it. | |
+| `roam_reached` lets a probe wait for its own exit, and owes none through a dead provider | Looser only behind NAT, by the design's rule. Both sides of its deadline are tested. | |
+| The explorer draws no NAT for a district that begins in pieces | It avoids a limit, and the check still fails there. But no other fault of exits can be found in such a district. | |
+| The rigs' cuts stop phones' packets again; the audit traces wrapped probes | Stricter | |
+| The audit's hostapd gives `connected_time` | Easier input, but the real one gives it. | |
+
+### Tests and scenarios
+
+| What went or changed | Verdict |
+|---|---|
+| Two expected failures among slow routers got other seeds, and one a larger crowd | They hide nothing, since the bugs stay listed. But one had already moved to another seed again, so each now tries up to twelve. The old seed 19 holds with 36,000 phones. |
+| `last-addresses-behind-slow-links` has two residents fewer | As strict: as many addresses are left. |
+| Two flows wait 40 s to move to another border, for 30 | Withdrawn: an old flow must now stay for 30 s. The first other source must still be the spare's NAT. |
+| A guard cannot be removed while no daemon runs | **Looser:** a bug became a stated limit with no fix. The new test requires the hole, as the expected failure did, and also that a start closes it. It does not test that phones reach nothing beyond that router. |
+| An `onlink` route by the gateway's address, on a border with phones | **Looser:** one case that passed is now refused, with an upgrade step. The refusal and its remedy are tested. |
+| The election's 23 unit tests, and four on real daemons | Withdrawn. Their successors judge by a download's survival, and bound a failover to 2 s, which is stricter. |
+| A spare border gets an `uplink_check` when the IPv6 prefix moves to it | Looser, by the design's rule, with an upgrade step. |
+| `UpgradeAndBlackout`, `EarlierDecline`, a smaller pool's broadcast address, `walk-between-providers`, and five of firewalls and tunnels | Their marks went. As strict or stricter. |
+| `Notices.*` and `BanList.*` | Each has a successor under `Records` or `BanRecords`. |
+| A download stands still after `unadmit`, but for 100 kB | The first form was wrong: packets to a captive phone are delivered. |
+| The syntax check for OpenWrt's SDK | Stricter: the suite builds and runs against musl. Nothing tries a later fmt. |
+| `arm64` runs only if named; cross builds leave out the endurance test; clang has no `-Wshadow` | **Looser.** CI no longer builds for arm64. |
+
+## The portal, as an operator and a visitor meet it
+
+The same reader ran twelve real daemons with two borders, on links of 2 Mbit/s.
+
+| Trial | Result |
+|---|---|
+| Three phones walk past every lamppost, one with a download, after a split and with a router that had been off | Every page and every answer of the API was right. A ban from across the split held against an admission. |
+| Dead uplinks; empty disks; files that were cut short; 200 admissions in a second | Nothing was lost. |
+| 45 admissions and an `unadmit`, and then every daemon is killed | **12 were lost, and the ended one came back.** [Fixed](records.md); none is lost now. |
+| Both sides of a split change one admission | An `unadmit` lost to an earlier extension, and a day's admission to an earlier year's that had been ended. Both follow the rule, which the manual now states. |
+| No border with IPv6 is in reach | The portal's API answers only over IPv4. |
