@@ -22,4 +22,9 @@ The lab's worst lag rose from 12–24 ms to 28–84. None of that is traced. Eac
 
 0.4.0 once reported 137 MB in a storm, so this is not new. Both are about 128 MB over the usual. The figure adds a daemon's peak RSS, its BPF maps and an estimate of its kernel tables, and the run did not keep the parts.
 
-**A wrong guess:** that the lab reads its own peak, because a child shares its parent's memory until the end of `exec`. In 3,000 spawns from a parent of 130 MB, no read that followed at once showed it. The lab's first read also comes a second later.
+**Cause.** It was the lab's own peak. `posix_spawn` returns just before the child gives up its parent's memory. On a full machine a start can take over a second, so the first reading is due at once, while the child still waits for a core.
+A run that printed each jump showed it: all five that were read were first readings, of 131 to 144 MB, from a process still named `tidemesh-lab`. No daemon leaked.
+
+**Fix.** A child whose `exe` is still the lab's counts as 0 (`Process.PeakMemoryLeavesOutTheLabsOwnBeforeExec`).
+
+**A right guess, wrongly dropped.** This was the first suspect. But 3,000 spawns from a parent of 130 MB never showed it, nor did 1,000 more on one core. The moment is short unless the child loses its core in it.

@@ -147,7 +147,13 @@ CpuUse Process::waits() const {
   return {.waiting = Duration(waited_ns / 1000), .turns = turns};
 }
 
-uint64_t Process::peak_resident_bytes() const { return number_after(read_proc("status"), "VmHWM:") * 1024; }
+uint64_t Process::peak_resident_bytes() const {
+  // posix_spawn returns just before the child gives up the lab's memory, and the child may then wait long
+  // for a core. Its `exe` changes together with its memory.
+  if (std::error_code gone; fs::equivalent(fmt::format("/proc/{}/exe", pid_), "/proc/self/exe", gone))
+    return 0;
+  return number_after(read_proc("status"), "VmHWM:") * 1024;
+}
 
 uint64_t Process::bpf_bytes() const {
   uint64_t locked = 0;

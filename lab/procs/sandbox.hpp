@@ -53,6 +53,7 @@ class Process {
   CpuUse cpu_use() const;
   // The same without `running`, and cheap enough to ask often.
   CpuUse waits() const;
+  // Of its own program, so 0 until that is loaded.
   uint64_t peak_resident_bytes() const;
   // The kernel memory of the BPF maps and programs that it has open, less the part that is in its RSS.
   uint64_t bpf_bytes() const;
