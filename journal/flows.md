@@ -95,6 +95,7 @@ Four runs of four broke a call, after 80 to 220 s.
 | **Push out a flow that has its overflow's exit** | Chosen. That forgets nothing, and a flow in use takes a place back with its next packet, so no ages need comparing. The same run lasted 409 s, or 120 faults. |
 
 What ended that run was most likely a second fault, which a short test then showed. A phone walked across a cut to a border that had once overflowed, and the router there took that overflow for the call's exit.
-An overflow names no flows, so it now counts only on the old router's word, or when every border has answered.
+An overflow names no flows, so it now counts only on the old router's word, or when every border has answered. The run then held for its whole ten minutes.
+The first form of that rule also gave a waiting call to an overflow that arose later, and a simulated scenario caught it.
 
 Linux 6.1 refused the first build: clang had turned the row's number into a mask, for which that verifier's bound is one row too high. 7.3 loaded it.

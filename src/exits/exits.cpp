@@ -277,14 +277,15 @@ bool Exits::is_undecided(const Guest& guest, const std::vector<Flow>& flows) con
   });
 }
 
-// An overflow does not say which flows are in it. So it takes one that waits only on the old router's
-// word, or once every border has disowned it.
+// An overflow does not say which flows are in it, so it takes one that waits only once every border has
+// disowned it.
 void Exits::place_in_overflow(const Guest& guest, std::vector<Flow>& flows) const {
-  const bool disowned = !outlook_.divided() && canvass_.done_at(guest.address) != kNever &&
-                        canvass_.all_answered(guest.address);
+  if (outlook_.divided() || canvass_.done_at(guest.address) == kNever ||
+      !canvass_.all_answered(guest.address))
+    return;
   for (Flow& flow : flows) {
     const Flow* overflow = unplaced(flow) ? find(flows, flow.kind()) : nullptr;
-    if (overflow != nullptr && (guest.vouched || disowned)) flow.exit = overflow->exit;
+    if (overflow != nullptr) flow.exit = overflow->exit;
   }
 }
 
@@ -313,9 +314,11 @@ Time Exits::place_unsure(const Guest& guest, std::vector<Flow>& flows) {
       due = std::min(due, now + kListenEvery);
       continue;
     }
-    if (flow.state == State::open) {
-      const Flow* overflow = find(flows, flow.kind());
-      flow.exit = overflow != nullptr ? overflow->exit : outlook_.borders().best(flow.v4());
+    const Flow* overflow = find(flows, flow.kind());
+    if (overflow != nullptr && (guest.vouched || flow.state == State::open)) {
+      flow.exit = overflow->exit;
+    } else if (flow.state == State::open) {
+      flow.exit = outlook_.borders().best(flow.v4());
     }
     flows.push_back(flow);
   }
