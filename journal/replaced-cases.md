@@ -113,7 +113,7 @@ Another model, which wrote none of them, read the differences from 33b59a2a. Of 
 | Two expected failures among slow routers got other seeds, and one a larger crowd | They hide nothing, since the bugs stay listed. But one had already moved to another seed again, so each now tries up to twelve. The old seed 19 holds with 36,000 phones. |
 | `last-addresses-behind-slow-links` has two residents fewer | As strict: as many addresses are left. |
 | Two flows wait 40 s to move to another border, for 30 | Withdrawn: an old flow must now stay for 30 s. The first other source must still be the spare's NAT. |
-| A guard cannot be removed while no daemon runs | **Looser:** a bug became a stated limit with no fix. The new test requires the hole, as the expected failure did, and also that a start closes it. It does not test that phones reach nothing beyond that router. |
+| A guard cannot be removed while no daemon runs | **Looser:** a bug became a stated limit with no fix. The new test requires the hole, as the expected failure did, and also that a start closes it. The reader added that a phone then reaches no server beyond that router. |
 | An `onlink` route by the gateway's address, on a border with phones | **Looser:** one case that passed is now refused, with an upgrade step. The refusal and its remedy are tested. |
 | The election's 23 unit tests, and four on real daemons | Withdrawn. Their successors judge by a download's survival, and bound a failover to 2 s, which is stricter. |
 | A spare border gets an `uplink_check` when the IPv6 prefix moves to it | Looser, by the design's rule, with an upgrade step. |

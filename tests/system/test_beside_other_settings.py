@@ -224,12 +224,18 @@ def test_a_router_speaks_to_another_from_its_management_address(net: Network) ->
 
 
 def test_a_guard_that_was_removed_while_no_daemon_ran_is_back_once_one_starts(net: Network) -> None:
-    _, border, lamp = district(net)
+    server, border, lamp = district(net)
     net.start(border, lamp)
     phone = served_phone(net, lamp)
     assert " bpf " in first_filter(lamp, "br-guest")
+    phone.wait_to_ping(SERVER)
     lamp.stop()
-    lamp.run("tc qdisc delete dev br-guest clsact")
+    with listening(server, SERVER, CLOSED) as beyond:
+        knock(phone, SERVER, CLOSED)
+        assert heard(beyond, 3) and beyond.recv(16)
+        lamp.run("tc qdisc delete dev br-guest clsact")
+        knock(phone, SERVER, CLOSED)
+        assert not heard(beyond, 1)
     with listening(lamp, GATEWAY, CLOSED) as closed:
         knock(phone, GATEWAY, CLOSED)
         assert heard(closed, 3)
