@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kBeat = 250ms;
 constexpr Duration kStartLimit = 90s;
+// Routers that are still starting leave islands, which would lend the same addresses to residents.
+constexpr Duration kStartPatience = 60s;
 constexpr Duration kConvergencePerRouter = 4ms;
 constexpr Duration kAdmissionPatience = 10s;
 constexpr Duration kQuiet = 2s;
@@ -32,7 +34,10 @@ Duration Conductor::admission_span(const Plan& plan) {
 
 void Conductor::on(letters::Progress progress) {
   last_busy_ = site_.shard().now();
-  if (progress == letters::Progress::ready) ++ready_;
+  if (progress == letters::Progress::ready) {
+    ++ready_;
+    last_ready_ = last_busy_;
+  }
   if (progress != letters::Progress::served) return;
   ++served_;
   last_served_ = last_busy_;
@@ -49,7 +54,7 @@ bool Conductor::stage_done() const {
   const Time now = site_.shard().now();
   switch (stage_) {
     case Stage::starting:
-      return ready_ >= routers_ || now - entered_ >= kStartLimit;
+      return ready_ >= routers_ || now >= std::max(entered_ + kStartLimit, last_ready_ + kStartPatience);
     case Stage::converging:
       return now - entered_ >= plan.options.settle + kConvergencePerRouter * routers_;
     case Stage::admitting:

@@ -31,6 +31,7 @@ class Conductor {
   Site& site_;
   Stage stage_ = Stage::starting;
   Time entered_;
+  Time last_ready_;
   Time last_served_;
   Time last_busy_;
   uint32_t routers_;

@@ -52,6 +52,7 @@ class Bench : Engine {
  public:
   World world;
   Time now;
+  bool unready = false;    // no router says by itself that it is ready
   bool mute = false;       // no router hears the phones
   bool no_dhcp = false;    // requests go unanswered
   bool refusing = false;   // the next request gets a NAK
@@ -137,7 +138,7 @@ class Bench : Engine {
   }
 
   void apply(Time at, RouterIndex router, const Step& step) override {
-    if (step.verb == Verb::start) world.report(at, router, {.kind = EventKind::ready});
+    if (step.verb == Verb::start && !unready) world.report(at, router, {.kind = EventKind::ready});
   }
   void set_radio(Time, RouterIndex, bool) override {}
   void begin(Time, RouterIndex) override {}
