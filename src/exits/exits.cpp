@@ -73,9 +73,12 @@ void Exits::on_arrived(const Arrival& arrival) {
   guest.phone = arrival.phone;
   if (context_.now > guest.arrived + kCallResumes) guest.newcomer = false;
   listen_afresh(guest);
-  for (const Flow& flow : forwarding_.flows(FlowSide::hosted, address)) {
+  const std::vector<Flow> flows = forwarding_.flows(FlowSide::hosted, address);
+  // A busy phone asks for its gateway twice a minute, which must not keep its idle flows waiting for ever.
+  const bool was_silent = std::ranges::all_of(flows, [](const Flow& flow) { return flow.idle > 2s; });
+  for (const Flow& flow : flows) {
     note_exit(flow);
-    if (outlook_.wraps() && may_have_worked_elsewhere(flow))
+    if (outlook_.wraps() && was_silent && may_have_worked_elsewhere(flow))
       guest.waits.resume(flow.fingerprint, context_.now);
   }
   if (arrival.from != Arrival::From::here || guest.heir) {
