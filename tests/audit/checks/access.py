@@ -86,6 +86,7 @@ def check_prefixes(case: Inquiry) -> None:
                              f"{hold} solicited in vain")
         for old, new in zip(holds, holds[1:]):
             if old.refused and old.ending and old.ending.saw == "nak" and case.named_loser(old) \
+                    and new.address != old.address \
                     and case.holds.stay(phone, old.end) is case.holds.stay(phone, new.start) \
                     and case.truth.healthy(old.ending.router, old.end, new.start) \
                     and served(case, phone, new.start):
