@@ -54,7 +54,7 @@ target_link_libraries(tidemesh_shell PUBLIC tidemesh_core ${KERNEL_LDFLAGS} Thre
 # JSON and TOML are large and seldom run.
 set_source_files_properties(daemon/config.cpp daemon/config_file.cpp daemon/control.cpp daemon/metrics.cpp
   daemon/daemon.cpp daemon/operator_commands.cpp daemon/live_map.cpp commands/roster.cpp commands/history_command.cpp
-  PROPERTIES COMPILE_OPTIONS -Os)
+  upgrade/updater.cpp PROPERTIES COMPILE_OPTIONS -Os)
 
 add_executable(tidemeshd daemon/main.cpp)
 target_link_libraries(tidemeshd PRIVATE tidemesh_shell -Wl,--gc-sections)
@@ -65,6 +65,6 @@ if(TIDEMESH_STATIC)
     -static-libstdc++ -static-libgcc -Wl,--as-needed -Wl,-z,now -Wl,-z,pack-relative-relocs)
 endif()
 
-add_executable(tidemeshctl ctl/main.cpp ctl/tables.cpp)
+add_executable(tidemeshctl ctl/main.cpp ctl/tables.cpp ctl/updates.cpp)
 target_include_directories(tidemeshctl SYSTEM PRIVATE ${CLI11_INCLUDE})
 target_link_libraries(tidemeshctl PRIVATE tidemesh_shell)

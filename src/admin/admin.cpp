@@ -22,18 +22,21 @@ Admin::Admin(Context& context, babel::Speaker& speaker, mesh::Mesh& mesh, mesh::
       records(context),
       replicator(context, mesh, channels_, records),
       border(context, speaker, standings, known_borders),
-      switchover(context, records, [this] { return views.status(); }) {}
+      switchover(context, records, [this] { return views.status(); }),
+      spreader(context, speaker, mesh, channels_) {}
 
 void Admin::poll() {
   records.poll();
   switchover.poll();
   replicator.poll();
+  spreader.poll();
 }
 
 void Admin::on_neighbour_up(NeighbourId neighbour, RouterId id) {
   channels_.open(neighbour, id);
   acquaintances.on_neighbour_up(neighbour);
   replicator.on_neighbour_up(neighbour);
+  spreader.on_neighbour_up(neighbour);
 }
 
 void Admin::on_neighbour_down(NeighbourId neighbour) {
@@ -41,6 +44,7 @@ void Admin::on_neighbour_down(NeighbourId neighbour) {
   channels_.close(neighbour);
   acquaintances.on_neighbour_down(id);
   replicator.on_neighbour_down(neighbour);
+  spreader.on_neighbour_down(neighbour);
   survey.echo.on_neighbour_down(neighbour);
 }
 
@@ -58,7 +62,8 @@ void Admin::on_parcel(NeighbourId from, Bytes message) {
   Reader in(message);
   const auto topic = static_cast<Topic>(in.u8());
   const bool taken = dispatch(acquaintances, from, topic, in) || dispatch(survey.echo, from, topic, in) ||
-                     dispatch(tracer, from, topic, in) || dispatch(replicator, from, topic, in);
+                     dispatch(tracer, from, topic, in) || dispatch(replicator, from, topic, in) ||
+                     dispatch(spreader, from, topic, in);
   if (!taken) context_.count("unknown_messages");
 }
 
@@ -76,7 +81,8 @@ Health Admin::health() const {
                 .uplink = installation.has_uplink ? border.role() : UplinkRole::none,
                 .phones = static_cast<uint32_t>(status.phones),
                 .exit = borders.best(true),
-                .load = load()};
+                .load = load(),
+                .update = installation.update()};
   std::ranges::transform(context_.settings.keys, std::back_inserter(health.keys), fingerprint);
   return health;
 }

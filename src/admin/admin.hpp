@@ -3,6 +3,7 @@
 #include "admin/border.hpp"
 #include "admin/management.hpp"
 #include "admin/replicator.hpp"
+#include "admin/spreader.hpp"
 #include "admin/survey.hpp"
 #include "admin/switchover.hpp"
 #include "admin/tracer.hpp"
@@ -32,6 +33,7 @@ class Admin final : Channels::Listener {
     std::function<void(const Acquaintances::Entry&)> on_met = [](const Acquaintances::Entry&) {};
     std::function<std::pair<uint32_t, uint32_t>()> uplink_kbps = [] { return std::pair(0U, 0U); };  // in, out
     std::function<Staged()> staged = [] { return Staged(); };
+    std::function<std::optional<UpdateState>()> update = [] { return std::nullopt; };
   };
 
   Admin(Context& context, babel::Speaker& speaker, mesh::Mesh& mesh, mesh::Standings& standings,
@@ -76,6 +78,7 @@ class Admin final : Channels::Listener {
   Replicator replicator;
   Border border;
   Switchover switchover;
+  Spreader spreader;
 };
 
 }  // namespace tidemesh::admin

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "admin/update_state.hpp"
 #include "core/messages.hpp"
 #include "core/settings.hpp"
 
@@ -36,7 +37,10 @@ struct Health {
   uint32_t phones = 0;
   std::optional<uint32_t> exit;  // for its phones' new IPv4 connections
   std::optional<Load> load;
-  auto fields() { return std::tie(version, keys, staged, ready, disk_failing, uplink, phones, exit, load); }
+  std::optional<UpdateState> update;
+  auto fields() {
+    return std::tie(version, keys, staged, ready, disk_failing, uplink, phones, exit, load, update);
+  }
 };
 
 // Reported by the end with the lower id. Both shares are 0 for a link that has failed lately.

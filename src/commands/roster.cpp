@@ -17,6 +17,15 @@ WallTime in_seconds(WallTime time) { return std::chrono::floor<Seconds>(time); }
 
 Json text_or_null(const std::optional<WallTime>& time) { return time ? Json(to_text(*time)) : Json(); }
 
+Json update_line(const admin::UpdateState& update) {
+  constexpr std::array kSteps{"fetching", "waiting", "on_trial", "installed", "went_back", "unable"};
+  const auto step = static_cast<size_t>(update.step);
+  return {{"label", update.label},     {"serial", update.serial / 1ms},
+          {"wave", update.waves.open}, {"stopped", update.waves.stopped},
+          {"leads", update.leads},     {"step", step < kSteps.size() ? kSteps.at(step) : "unknown"},
+          {"percent", update.percent}, {"reason", update.reason}};
+}
+
 }  // namespace
 
 std::string short_id(uint32_t hardware) { return fmt::format("{:06x}", hardware); }
@@ -206,8 +215,8 @@ Json router_line(const Roster::Entry& entry, const Roster::List& list,
             {"last_seen", text_or_null(entry.last_seen)},
             {"address", management ? Json(admin::management_address(*management, row.hardware)) : Json()},
             {"shares_id", entry.shares_id}};
-  for (const char* key :
-       {"version", "keys", "staged", "ready", "phones", "disk", "uplink", "carries", "exit", "exit_name"})
+  for (const char* key : {"version", "keys", "staged", "ready", "phones", "disk", "uplink", "carries", "exit",
+                          "exit_name", "update"})
     line[key] = nullptr;
   if (!row.health) return line;
   const admin::Health& health = *row.health;
@@ -220,6 +229,7 @@ Json router_line(const Roster::Entry& entry, const Roster::List& list,
   line["disk"] = health.disk_failing ? "failing" : "ok";
   line["uplink"] = uplink_word(health.uplink);
   line["carries"] = load_line(health.load);
+  if (health.update) line["update"] = update_line(*health.update);
   if (!health.exit) return line;
   line["exit"] = short_id(*health.exit);
   if (list.border_names.contains(*health.exit)) line["exit_name"] = list.border_names.at(*health.exit);

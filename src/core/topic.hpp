@@ -62,6 +62,9 @@ enum class Topic : uint8_t {
   records,
   record_pull,
   record_wanted,
+  bundle_offer = 120,
+  bundle_want,
+  bundle_piece,
 };
 
 inline Writer message(Topic topic) {

@@ -3,6 +3,7 @@
 #include "backup/restore.hpp"
 #include "commands/client.hpp"
 #include "ctl/tables.hpp"
+#include "ctl/updates.hpp"
 #include "daemon/operator_key.hpp"
 
 namespace {
@@ -14,6 +15,7 @@ struct Options {
   bool json = false;
   std::string operator_key;  // the path of the secret
   Json request;
+  ctl::BundleOrder bundle;
 };
 
 void flush_output() { os::check(std::fflush(stdout), "cannot write the answer"); }
@@ -51,8 +53,34 @@ int print_answer(const Options& options, const std::vector<Json>& lines) {
   return failed ? 1 : 0;
 }
 
+int update(const Options& options) {
+  if (options.request.contains("what")) {
+    const Json taken = ctl::give_bundle(options.request["what"], options.socket);
+    fmt::print("{}\n", options.json ? taken.dump()
+                                    : "The update has begun. `tidemeshctl update` shows its progress.");
+    return 0;
+  }
+  std::vector<Json> routers;
+  shell::ask(shell::reach_daemon(options.socket), {{"command", "routers"}}, [&](const Json& line) {
+    routers.push_back({{"name", line.at("name")},
+                       {"version", line.at("version")},
+                       {"update", line.value("update", Json())}});
+  });
+  const Json progress = ctl::update_progress(routers);
+  fmt::print("{}", options.json ? progress.dump() + '\n'
+                                : ctl::format_answer("update", std::vector<Json>(1, progress)));
+  flush_output();
+  return !progress.is_null() && progress.at("stopped") == true ? 1 : 0;
+}
+
 int run(Options options) {
   const std::string command = options.request["command"];
+  if (command == "update") return update(options);
+  if (command == "bundle") {
+    if (options.operator_key.empty()) throw std::invalid_argument("a bundle needs --operator-key FILE");
+    ctl::write_bundle(options.bundle, shell::read_operator_key(options.operator_key));
+    return 0;
+  }
   if (command == "restore") {
     backup::restore(options.request["what"], options.socket, options.request.contains("force"));
     return 0;
@@ -74,6 +102,20 @@ int run(Options options) {
     flush_output();
   });
   return print_answer(options, lines);
+}
+
+void declare_bundle(CLI::App& app, ctl::BundleOrder& order) {
+  CLI::App* bundle = app.add_subcommand("bundle", "Sign packages and settings for an update");
+  bundle->add_option("file", order.file, "The file to make, such as 0.5.1.bundle")->required();
+  bundle
+      ->add_option("packages", order.packages,
+                   "For each processor a .deb, .ipk or .tar.gz, or tidemeshd itself")
+      ->required()
+      ->check(CLI::ExistingFile);
+  bundle->add_option("--settings", order.settings, "Keys that override each router's tidemesh.toml");
+  bundle->add_option("--trial", order.trial_s, "For how many seconds a router tries the update")
+      ->check(CLI::Range(1, 86400))
+      ->capture_default_str();
 }
 
 void declare_commands(CLI::App& app, Json& request) {
@@ -120,6 +162,8 @@ void declare_commands(CLI::App& app, Json& request) {
   text(order, "what", "The label that was given to tidemeshd --stage")->required();
   order->add_flag_callback(
       "--force", [&] { request["force"] = true; }, "Even if some routers are not ready");
+  text(app.add_subcommand("update", "Update every router from a bundle, or show the progress"), "what",
+       "A bundle, or - for one on standard input");
   CLI::App* restore = app.add_subcommand("restore", "Merge a backup of state_dir into this router");
   text(restore, "what", "A folder, a tar file, or - for a tar file on standard input")->required();
   restore->add_flag_callback(
@@ -150,6 +194,7 @@ int main(int argc, char** argv) try {
   app.add_option("--operator-key", options.operator_key,
                  "The operator's secret file, for commands that sign");
   declare_commands(app, options.request);
+  declare_bundle(app, options.bundle);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

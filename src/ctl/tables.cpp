@@ -4,6 +4,8 @@
 
 #include <bit>
 
+#include "admin/update_state.hpp"
+
 namespace tidemesh::ctl {
 namespace {
 
@@ -333,6 +335,33 @@ std::string format_found(const Json& lease) {
   return aligned(rows);
 }
 
+std::string format_update(const Json& progress) {
+  if (progress.is_null()) return "No router in reach has heard of an update.\n";
+  const int wave = progress.at("wave");
+  std::vector<Row> rows{{"update", cell(progress.at("label"))},
+                        {"wave", fmt::format("{} of {}{}", wave, admin::Waves::kLast,
+                                             progress.at("stopped") ? ", stopped" : "")}};
+  if (wave < admin::Waves::kLast && !progress.at("stopped")) {
+    const Json& lead = progress.at("lead");
+    rows.push_back(
+        {"led by", lead.is_null() ? "no router in reach; give one the bundle to go on" : cell(lead)});
+  }
+  const auto spaced = [](std::string step) {
+    std::ranges::replace(step, '_', ' ');
+    return step;
+  };
+  for (const auto& step : progress.at("routers").items()) {
+    rows.push_back({spaced(step.key()), cell(step.value())});
+    if (step.key() == "fetching")
+      rows.back().back() += fmt::format(", of which the last has {}%", cell(progress.at("least_percent")));
+  }
+  std::string text = aligned(rows);
+  for (const Json& each : progress.at("troubles"))
+    text +=
+        fmt::format("{}: {}: {}\n", cell(each.at("name")), spaced(each.at("step")), cell(each.at("reason")));
+  return text;
+}
+
 }  // namespace
 
 std::string format_answer(const std::string& command, const std::vector<Json>& lines) {
@@ -349,6 +378,7 @@ std::string format_answer(const std::string& command, const std::vector<Json>& l
         "{}.\n",
         cell(lines.at(0).at("switching")), cell(lines.at(0).at("left_behind")), cell(lines.at(0).at("down")));
   }
+  if (command == "update") return format_update(lines.at(0));
   if (command == "trace") return format_trace(lines);
   if (command != "find") return format_list(command, lines);
   std::string text;

@@ -9,6 +9,7 @@
 
 #include "daemon/config_file.hpp"
 #include "linux/io/text.hpp"
+#include "upgrade/slots.hpp"
 
 namespace tidemesh::shell {
 namespace {
@@ -334,6 +335,13 @@ void read_places(const ConfigFile& file, Config& config) {
   if (const auto value = file.find("control_socket")) config.control_socket = socket_path_in(*value, 96);
 }
 
+void add_update(ConfigFile& file) {
+  Config places;
+  read_places(file, places);
+  if (const std::string path = Slots(places.state_dir).settings(); !path.empty())
+    file.override_with(path, kKeys);
+}
+
 // 0 if none follows the last colon.
 uint16_t port_in(std::string_view text) {
   const size_t colon = text.rfind(':');
@@ -378,7 +386,8 @@ uint32_t checksum_of(const ConfigFile& file, const std::vector<Key>& keys) {
 }  // namespace
 
 Config read_config(const std::string& path, const std::string& original) {
-  const ConfigFile file(path, original.empty() ? path : original, kKeys);
+  ConfigFile file(path, original.empty() ? path : original, kKeys);
+  add_update(file);
   Config config{.settings = read_settings(file),
                 .named = file.find("name").has_value(),
                 .interfaces = read_roles(file),
@@ -422,7 +431,8 @@ Config read_paths(const std::string& path, const std::string& original) {
 }
 
 Config read_outline(const std::string& path, const std::string& original, const std::vector<Key>& keys) {
-  const ConfigFile file(path, original, kKeys);
+  ConfigFile file(path, original, kKeys);
+  add_update(file);
   Config config{.settings = {.pool = read_pool(file)}};
   read_places(file, config);
   if (const auto value = file.find("metrics_listen"))

@@ -52,11 +52,18 @@ struct ConfigError : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// If the file is a copy, its relative paths start from beside the `original`.
+// If the file is a copy, its relative paths start from beside the `original`. The settings of the update
+// in use override it.
 Config read_config(const std::string& path, const std::string& original = {});
 
 // Only `state_dir`, and `control_socket`, beside which a daemon records what it has set up.
 Config read_paths(const std::string& path, const std::string& original);
+
+// Whatever other keys the file has. Nothing if it cannot be read.
+std::optional<std::string> state_dir_in(const std::string& path);
+
+// The file's text, unless it has a key that no update may set. The new program judges the rest.
+std::string read_settings_for_update(const std::string& path);
 
 // Only the pools, the paths, the ports and the checksum with those keys, which a change is compared with. The
 // rest may be settings that an earlier release took and this one refuses.

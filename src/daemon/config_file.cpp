@@ -38,6 +38,16 @@ std::string meaning_of(const toml::node& value) {
   return value.is_number() ? fmt::format("{}", value.value_or(0.0)) : value.value_or(std::string());
 }
 
+std::string folder_with_slash(const std::string& path) { return path.substr(0, path.rfind('/') + 1); }
+
+toml::table parse_file(const std::string& path) try {
+  return toml::parse(with_few_dots(read_saved_text(path), path));
+} catch (const toml::parse_error& error) {
+  refuse_at(path, error.source(), error.description());
+} catch (const std::system_error& error) {
+  throw ConfigError(error.what());
+}
+
 }  // namespace
 
 std::string read_saved_text(const std::string& path) {
@@ -106,14 +116,7 @@ size_t Value::one_of(std::initializer_list<std::string_view> words) const {
 
 ConfigFile::ConfigFile(const std::string& path, const std::string& original,
                        std::span<const std::string_view> keys)
-    : source_{path, original.substr(0, original.rfind('/') + 1)} {
-  try {
-    table_ = toml::parse(with_few_dots(read_saved_text(path), path));
-  } catch (const toml::parse_error& error) {
-    refuse_at(path, error.source(), error.description());
-  } catch (const std::system_error& error) {
-    throw ConfigError(error.what());
-  }
+    : source_{path, folder_with_slash(original)}, table_(parse_file(path)) {
   for (const auto& [key, value] : table_) {
     if (std::ranges::count(keys, key.str()) != 0) continue;
     refuse_at(path, key.source(),
@@ -121,7 +124,12 @@ ConfigFile::ConfigFile(const std::string& path, const std::string& original,
   }
 }
 
+void ConfigFile::override_with(const std::string& path, std::span<const std::string_view> keys) {
+  overrides_ = std::make_unique<ConfigFile>(path, source_.folder, keys);
+}
+
 std::optional<Value> ConfigFile::find(std::string_view key) const {
+  if (overrides_ && overrides_->table_.contains(key)) return overrides_->find(key);
   const toml::node* node = table_.get(key);
   if (node == nullptr) return std::nullopt;
   return Value(source_, key, *node);
@@ -139,6 +147,29 @@ Value ConfigFile::require(std::string_view key, std::string_view example) const 
     throw ConfigError(
         fmt::format("{}:1: {} is missing; add a line such as {} = {}", source_.path, key, key, example));
   return *value;
+}
+
+std::optional<std::string> state_dir_in(const std::string& path) try {
+  const toml::table table = parse_file(path);
+  const toml::node* node = table.get("state_dir");
+  const Source source{path, folder_with_slash(path)};
+  return node != nullptr ? Value(source, "state_dir", *node).path() : Config().state_dir;
+} catch (const ConfigError&) {
+  return std::nullopt;
+}
+
+std::string read_settings_for_update(const std::string& path) {
+  const toml::table table = parse_file(path);
+  const auto refuse = [&](std::initializer_list<std::string_view> keys, std::string_view cause) {
+    for (const std::string_view key : keys) {
+      if (const toml::node* node = table.get(key)) Value({path, ""}, key, *node).refuse(cause);
+    }
+  };
+  refuse({"pool", "ipv6", "routes", "mac_algorithm"},
+         "routers that differ in it stay apart, so it needs a switch");
+  refuse({"key_file", "authentication", "operator_key"}, "keys change only by a reload");
+  refuse({"name", "position", "state_dir", "control_socket"}, "an update cannot set it");
+  return read_saved_text(path);
 }
 
 }  // namespace tidemesh::shell

@@ -41,6 +41,8 @@ class ConfigFile {
   // Refuses any key that is not in `keys`.
   ConfigFile(const std::string& path, const std::string& original, std::span<const std::string_view> keys);
 
+  // The keys of that file take the place of this one's.
+  void override_with(const std::string& path, std::span<const std::string_view> keys);
   std::optional<Value> find(std::string_view key) const;
   Value require(std::string_view key, std::string_view example) const;
   // Its keys and values, in a form that no comment, spacing or order changes.
@@ -49,6 +51,7 @@ class ConfigFile {
  private:
   Source source_;
   toml::table table_;
+  std::unique_ptr<ConfigFile> overrides_;
 };
 
 // Without its byte order mark, and as UTF-8.

@@ -75,6 +75,7 @@ Reply Control::dispatch(const Json& request) {
   if (command == "conflicts") return list(router.conflicts());
   if (command == "metrics") return {one_object({{"text", metrics()}})};
   if (command == "monitor") return monitor(request);
+  if (command == "update") return source_.updater->take_given(request.at("given"));
   if (std::optional<Reply> reply = source_.commands->on_request(command, request)) return *std::move(reply);
   throw std::invalid_argument(fmt::format(R"(unknown command "{}")", command));
 }

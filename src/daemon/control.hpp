@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/operator_commands.hpp"
+#include "upgrade/updater.hpp"
 
 namespace tidemesh::shell {
 
@@ -11,6 +12,7 @@ class Control {
     const Router* router = nullptr;
     OperatorCommands* commands = nullptr;
     std::function<Json()> status;
+    Updater* updater = nullptr;
   };
 
   Control(os::EventLoop& loop, const Config& config, uint32_t hardware);

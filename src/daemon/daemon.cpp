@@ -119,7 +119,8 @@ void Daemon::make_router(Buffer leases) {
   router_->admin(os::now()).installation.uplink_kbps = [this] {
     return std::pair(rate_in_.kbps(), rate_out_.kbps());
   };
-  control_->serve({&*router_, &*commands_, [this] { return status(); }});
+  updater_.emplace(config_.state_dir, config_.settings, *router_, loop_, [this] { return status(); });
+  control_->serve({&*router_, &*commands_, [this] { return status(); }, &*updater_});
   interfaces_.set_outbound(admin::outbound_addresses(config_.settings.pool, hardware_));
   if (const auto& prefix = config_.settings.management)
     interfaces_.set_management(admin::management_address(*prefix, hardware_));
@@ -157,6 +158,7 @@ void Daemon::replace_router() {
   Buffer leases = store_.read();
   const Buffer notices = records::notices_file(std::as_const(*router_).admin().records);
   control_.reset();
+  updater_.reset();
   commands_.reset();
   garden_.reset();
   router_->vacate();
@@ -206,6 +208,7 @@ bool Daemon::run() {
   do {
     turn();
     follow_identity(os::now());
+    if (updater_->wants_restart() && stop_at_ == kNever) begin_stop();
     if (!std::as_const(*router_).admin().switchover.due()) continue;
     // There is no drain, since the neighbours are stopping too. The kernel forwards until the next start.
     switched = hold_.switch_over(config_.state_dir);
@@ -215,7 +218,7 @@ bool Daemon::run() {
   for (const Time end = os::now() + 1s; router_->save_all(os::now()) && os::now() < end;) turn();
   settle_files();
   kernel_.netlink.finish();
-  return stop_at_ != kNever;
+  return told_to_stop_;
 }
 
 Time Daemon::poll() {
@@ -227,7 +230,9 @@ Time Daemon::poll() {
     rate_out_.sample(now, kernel_.programs.tables().bytes_out);
   }
   due = std::min(due, access_points_.poll(now));
+  updater_->poll(now);
   due = std::min(due, router_->poll(os::now()));
+  updater_->start_job();
   garden_->poll();
   kernel_.netlink.flush();
   replayer_.poll(now);
@@ -307,10 +312,15 @@ void Daemon::on_signal() {
     reload_wanted_ = true;
     return;
   }
+  told_to_stop_ = true;
   if (stop_at_ != kNever) {
     stop_at_ = os::now();  // a second signal does not wait
     return;
   }
+  begin_stop();
+}
+
+void Daemon::begin_stop() {
   os::log("stopping");
   router_->drain(os::now());
   router_->poll(os::now());

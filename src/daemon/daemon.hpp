@@ -55,6 +55,7 @@ class Daemon final : Host, os::Interfaces::Listener {
   void replace_router();
   Time poll();
   void on_signal();
+  void begin_stop();
   void on_station(Time arrived, Mac phone, StationEvent event);
   void enforce_ban(Mac phone, bool banned);
   void on_uplink(Upstreams states);
@@ -93,12 +94,14 @@ class Daemon final : Host, os::Interfaces::Listener {
   uint64_t unsent_access_ = 0;
   Supervisor supervisor_;
   Time stop_at_ = kNever;
+  bool told_to_stop_ = false;
   os::Worker reloader_{loop_};
   bool reload_wanted_ = false;
   // These and the control socket are made anew when the identity changes, and are never empty otherwise.
   std::optional<Router> router_;
   std::optional<OperatorCommands> commands_;
   std::optional<os::Garden> garden_;
+  std::optional<Updater> updater_;
   uint32_t hardware_ = 0;  // of the router
   Time replace_at_ = kNever;
 };

@@ -84,6 +84,16 @@ int run_daemon(shell::Hold& hold, char** argv) {
   return 0;
 }
 
+// Whatever is asked of the installed program, an update's takes its place.
+void hand_over(const shell::Slots& slots, Action action, char** argv) {
+  const std::string program = slots.choose_program(action == serve);
+  if (program.empty()) return;
+  execv(program.c_str(), argv);
+  const std::string why = fmt::format("cannot run {}: {}", program, std::generic_category().message(errno));
+  if (action == serve && slots.on_trial()) throw std::runtime_error(why);
+  os::log("{}, so the installed program takes its place", why);
+}
+
 int run(Action action, const std::string& path, const std::string& label, char** argv) {
   shell::Hold held(path);
   switch (action) {
@@ -106,6 +116,22 @@ int run(Action action, const std::string& path, const std::string& label, char**
       held.release();
   }
   return 0;
+}
+
+int run_updated(Action action, const std::string& path, const std::string& label, char** argv) {
+  const std::optional<std::string> state_dir = shell::state_dir_in(path);
+  if (!state_dir) return run(action, path, label, argv);
+  const shell::Slots slots(*state_dir);
+  try {
+    hand_over(slots, action, argv);
+    const int status = run(action, path, label, argv);
+    if (action == serve && status == 0) slots.note_stop();
+    return status;
+  } catch (const std::exception& error) {
+    if (action != serve || !slots.on_trial()) throw;
+    slots.go_back(error.what());
+    return kStartAgain;
+  }
 }
 
 }  // namespace
@@ -139,7 +165,7 @@ int main(int argc, char** argv) try {
     if (letter <= release) understood &= std::exchange(action, static_cast<Action>(letter)) == serve;
     understood &= letter != '?';
   }
-  if (understood && optind == argc) return run(action, path, label, argv);
+  if (understood && optind == argc) return run_updated(action, path, label, argv);
   std::fputs(kUsage, stderr);
   return 2;
 } catch (const shell::ConfigError& error) {

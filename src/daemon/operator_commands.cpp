@@ -112,6 +112,7 @@ void OperatorCommands::add_to_status(Json& status) {
   if (state.border.turned_away()) status["faults"].push_back(too_many_borders());
   const HoldWatch::State hold = hold_.look(os::now());
   status["held"] = hold.held;
+  status["switch_on_trial"] = hold.on_trial;
   status["staged"] = hold.staged.label.empty() ? Json() : Json(hold.staged.label);
   status["state_dir"] = std::filesystem::absolute(config_.state_dir);
   status["settings_checksum"] = config_.checksum;

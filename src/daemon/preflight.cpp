@@ -9,6 +9,7 @@
 #include "linux/io/stream_server.hpp"
 #include "linux/mesh_socket.hpp"
 #include "upgrade/service.hpp"
+#include "upgrade/slots.hpp"
 
 namespace tidemesh::shell {
 namespace {
@@ -108,6 +109,8 @@ void refuse_lost_addresses(const Config& held, const Config& fresh) {
 Config read_and_warn(const std::string& path, const std::string& original) {
   Config config = read_config(path, original);
   refuse_bad_set_up(config);
+  if (const std::string update = Slots(config.state_dir).settings(); !update.empty())
+    os::log("the keys in {} override those in {}", update, original);
   for (const std::string& warning : warnings_about(config)) os::log("{}: warning: {}", original, warning);
   return config;
 }

@@ -28,7 +28,7 @@ void HoldWatch::begin(Time now) {
 HoldWatch::State HoldWatch::last(Time now) const {
   const bool hung = thread_ && now - begun_ > kHung && !thread_->idle();
   const std::lock_guard lock(mutex_);
-  return {state_.held, state_.found_late, hung ? admin::Staged{} : state_.staged};
+  return {state_.held, state_.found_late, hung ? admin::Staged{} : state_.staged, state_.on_trial};
 }
 
 HoldWatch::State HoldWatch::look(Time now) {

@@ -12,6 +12,7 @@ class HoldWatch {
     bool held = false;
     bool found_late = false;
     admin::Staged staged;
+    bool on_trial = false;
   };
 
   HoldWatch(const Hold& hold, Time now)
@@ -24,7 +25,7 @@ class HoldWatch {
   State last(Time now) const;
 
  private:
-  State read() const { return {hold_.held(), hold_.found_late(), hold_.staged()}; }
+  State read() const { return {hold_.held(), hold_.found_late(), hold_.staged(), hold_.on_trial()}; }
   void begin(Time now);
 
   const Hold& hold_;

@@ -5,6 +5,7 @@
 set(usual_runs 30000)
 set(runs_mesh 4000)
 set(runs_store 15000)
+set(runs_update 3000)
 
 add_library(fuzz_support STATIC recording.cpp script.cpp subject.cpp)
 target_include_directories(fuzz_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
@@ -18,7 +19,7 @@ set(corpus ${PROJECT_BINARY_DIR}/corpus)
 add_test(NAME fuzz.seeds COMMAND fuzz_seeds ${corpus})
 set_tests_properties(fuzz.seeds PROPERTIES LABELS fuzz FIXTURES_SETUP corpus)
 
-foreach(name access history mesh records store uplink_echo)
+foreach(name access history mesh records store update uplink_echo)
   add_executable(fuzz_${name} ${name}.cpp)
   target_link_libraries(fuzz_${name} PRIVATE fuzz_support)
   target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)

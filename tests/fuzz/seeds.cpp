@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "admin/spreader.hpp"
 #include "admin/uplink_echo.hpp"
 #include "fuzz/recording.hpp"
 #include "records/admissions.hpp"
@@ -114,6 +115,9 @@ int main(int argc, char** argv) try {
   save(folder / "mesh", mesh_seeds());
   save(folder / "records", records_seeds());
   save(folder / "store", store_seeds());
+  const tidemesh::Buffer offer =
+      tidemesh::encode(tidemesh::admin::Spreader::Offer{std::chrono::milliseconds(1)});
+  save(folder / "update", {tidemesh::Writer().u8(offer.size()).put(offer).take()});
   save(folder / "uplink_echo", {tidemesh::admin::encode(tidemesh::admin::UplinkPing{})});
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());

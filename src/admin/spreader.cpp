@@ -1,0 +1,216 @@
+#include "admin/spreader.hpp"
+
+#include <utility>
+
+namespace tidemesh::admin {
+namespace {
+
+constexpr uint32_t kPieceSize = 1024;
+// Of a link's configured rate. Phones that fill it must not hold an update up for ever.
+constexpr double kShare = 0.1;
+constexpr double kShareBesidePhones = 0.04;
+constexpr double kBusy = 0.5;
+
+constexpr Duration kSilentSource = 15s;
+constexpr Duration kShunned = 1min;
+// For a wish to restart to reach the neighbours, and theirs to come back.
+constexpr Duration kNotice = 1s;
+constexpr Duration kRestart = 5s;
+constexpr Duration kLongestTurn = 2min;
+
+// Ids may rise along a street, whose routers would then go one by one.
+uint64_t rank_of(RouterId id) { return mix(id.hardware()); }
+
+}  // namespace
+
+void Spreader::resume(Shelf& shelf, const Manifest& manifest, uint32_t have) {
+  pause();
+  shelf_ = &shelf;
+  if (manifest.serial > manifest_.serial) adopt(manifest);
+  if (manifest.serial == manifest_.serial) have_ = have;
+}
+
+void Spreader::pause() {
+  shelf_ = nullptr;
+  have_ = 0;
+  expected_.reset();
+  block_ = Buffer();
+  at_shelf_ = false;
+  source_.reset();
+  for (auto& [neighbour, peer] : peers_) {
+    peer.end = 0;
+    peer.unheard = true;
+  }
+}
+
+void Spreader::adopt(Manifest manifest) {
+  Shelf* const shelf = shelf_;
+  pause();
+  shelf_ = shelf;
+  manifest_ = std::move(manifest);
+  waves_ = {};
+  wants_turn_.reset();
+  ask_all();
+}
+
+void Spreader::tell_all() {
+  for (auto& [neighbour, peer] : peers_) peer.owed_offer = true;
+}
+
+void Spreader::ask_all() {
+  for (const NeighbourId neighbour : channels_.neighbours()) peers_[neighbour].unheard = true;
+}
+
+void Spreader::raise(Waves waves) {
+  const Waves merged{std::clamp(waves.open, waves_.open, Waves::kLast), waves_.stopped || waves.stopped};
+  if (std::exchange(waves_, merged) != merged) tell_all();
+}
+
+void Spreader::want_turn(bool wanted) {
+  if (wanted == wants_turn_.has_value()) return;
+  wants_turn_ = wanted ? std::optional(context_.now) : std::nullopt;
+  tell_all();
+}
+
+bool Spreader::has_turn() const {
+  const Time now = context_.now;
+  if (!wants_turn_ || now < *wants_turn_ + kNotice || now < neighbour_restarted_ + kRestart) return false;
+  return std::ranges::none_of(peers_, [&](const auto& each) {
+    const std::optional<Time>& since = each.second.wants_turn;
+    if (mesh_.restarting(each.first)) return true;
+    if (!since || now > *since + kLongestTurn) return false;
+    return rank_of(channels_.id_of(each.first)) < rank_of(context_.id) ||
+           (*since < *wants_turn_ && now < *wants_turn_ + kRestart);  // it may have begun
+  });
+}
+
+void Spreader::on_neighbour_up(NeighbourId neighbour) {
+  if (manifest_.serial != Serial{}) peers_[neighbour].unheard = true;
+}
+
+void Spreader::on_neighbour_down(NeighbourId neighbour) {
+  const auto gone = peers_.extract(neighbour);
+  if (gone && gone.mapped().wants_turn) neighbour_restarted_ = context_.now;
+  if (source_ == neighbour) source_.reset();
+}
+
+void Spreader::poll() {
+  if (peers_.empty()) return;
+  if (context_.now >= ask_again_) {
+    ask_again_ = kNever;
+    ask_all();
+  }
+  for (auto& [neighbour, peer] : peers_) {
+    if (!(peer.owed_offer || peer.unheard) || !channels_.has_room(neighbour)) continue;
+    peer.owed_offer = false;
+    channels_.send(neighbour, encode(Offer{manifest_.serial, have_, waves_, wants_turn_.has_value(),
+                                           std::exchange(peer.unheard, false),
+                                           peer.serial < manifest_.serial ? manifest_.as_signed : Bytes()}));
+  }
+  if (source_ && context_.now > source_heard_ + kSilentSource) shun_source();
+  if (shelf_ != nullptr && have_ < manifest_.size && !source_ && !at_shelf_) fetch();
+}
+
+void Spreader::on_message(NeighbourId from, const Offer& offer) {
+  if (offer.serial > manifest_.serial && !offer.manifest.empty()) {
+    std::optional<Manifest> manifest = open_manifest(offer.manifest, context_.settings.operator_key);
+    if (manifest && manifest->serial == offer.serial) {
+      adopt(*std::move(manifest));
+    } else {
+      context_.problem("update.refused", "a neighbour offers an update that operator_key has not signed");
+      ask_again_ = context_.now + kShunned;  // a reload may bring the key
+    }
+  }
+  Peer& peer = peers_[from];
+  peer.serial = offer.serial;
+  peer.have = offer.have;
+  peer.wants_turn = offer.wants_turn ? std::optional(peer.wants_turn.value_or(context_.now)) : std::nullopt;
+  peer.owed_offer |= offer.wants_yours;
+  if (offer.wants_yours && source_ == from) source_.reset();  // it has forgotten what was wanted
+  if (offer.serial == manifest_.serial) raise(offer.waves);
+}
+
+// From the neighbour with the best link, of those that have the next block.
+void Spreader::fetch() {
+  if (have_ == 0) expected_ = manifest_.first;
+  if (!expected_) {
+    constexpr uint32_t kSize = BlockDigest().size();
+    at_shelf_ = true;
+    return shelf_->read(manifest_, have_ - kSize, kSize, [this, at = have_](const Buffer& tail) {
+      if (at != have_ || tail.empty()) return;
+      expected_ = Reader(tail).array<kSize>();
+      at_shelf_ = false;
+    });
+  }
+  for (const auto& [neighbour, peer] : peers_) {
+    if (peer.serial != manifest_.serial || peer.have <= have_ || context_.now < peer.shunned_until) continue;
+    if (!source_ || speaker_.delivery(neighbour) > speaker_.delivery(*source_)) source_ = neighbour;
+  }
+  if (!source_) return;
+  source_heard_ = context_.now;
+  channels_.send(*source_, encode(Want{manifest_.serial, have_ + static_cast<uint32_t>(block_.size())}));
+}
+
+void Spreader::shun_source() {
+  if (source_) peers_.at(*source_).shunned_until = context_.now + kShunned;
+  source_.reset();
+}
+
+void Spreader::on_message(NeighbourId from, const Piece& piece) {
+  if (source_ != from || piece.serial != manifest_.serial || piece.offset != have_ + block_.size()) return;
+  context_.count("update.bytes_fetched", piece.bytes.size());
+  source_heard_ = context_.now;
+  block_.insert(block_.end(), piece.bytes.begin(), piece.bytes.end());
+  const uint32_t end = manifest_.block_end(have_);
+  // A short piece is the last, or a neighbour could drip them for ever.
+  if (have_ + block_.size() < end && piece.bytes.size() >= kPieceSize) return;
+  Buffer block = std::exchange(block_, {});
+  if (!expected_ || !follow_chain(*expected_, block)) {
+    context_.problem("update.damaged_blocks", "a neighbour sent a damaged part of the update");
+    return shun_source();
+  }
+  source_.reset();
+  at_shelf_ = true;
+  shelf_->write(manifest_, have_, std::move(block), [this, end, serial = piece.serial] {
+    if (serial != manifest_.serial || !std::exchange(at_shelf_, false)) return;
+    have_ = end;
+    tell_all();
+  });
+}
+
+void Spreader::on_message(NeighbourId from, const Want& want) {
+  if (want.serial != manifest_.serial || want.offset >= have_) return;
+  Peer& peer = peers_[from];
+  peer.next = want.offset;
+  peer.end = manifest_.block_end(want.offset);
+  serve(from);
+}
+
+void Spreader::serve(NeighbourId neighbour) {
+  Peer& peer = peers_.at(neighbour);
+  if (peer.next >= peer.end || peer.reading || peer.pace.due() != kNever) return;
+  // Orders and surveys share the channel, and wait behind one piece at most.
+  if (!channels_.has_room(neighbour, kPieceSize))
+    return context_.after(peer.pace, 5ms, [this, neighbour] { serve(neighbour); });
+  peer.reading = true;
+  shelf_->read(manifest_, peer.next, std::min(kPieceSize, peer.end - peer.next),
+               [this, neighbour, serial = manifest_.serial, at = peer.next](const Buffer& bytes) {
+                 const auto found = peers_.find(neighbour);
+                 if (found == peers_.end() || !std::exchange(found->second.reading, false)) return;
+                 if (serial != manifest_.serial || at != found->second.next) return serve(neighbour);
+                 if (!bytes.empty()) send_piece(neighbour, found->second, bytes);
+               });
+}
+
+void Spreader::send_piece(NeighbourId neighbour, Peer& peer, Bytes bytes) {
+  channels_.send(neighbour, encode(Piece{manifest_.serial, peer.next, bytes}));
+  peer.next += bytes.size();
+  const auto on_air = [&](double size) { return size * 8ms / context_.settings.link_kbps; };
+  const uint32_t passed = context_.host.forwarding().traffic(speaker_.next_hop(neighbour)).passed;
+  const bool busy = on_air(passed - std::exchange(peer.phones_bytes, passed)) >
+                    kBusy * (context_.now - std::exchange(peer.sent_at, context_.now));
+  const auto gap = on_air(kPieceSize) / (busy ? kShareBesidePhones : kShare);
+  context_.after(peer.pace, std::chrono::ceil<Duration>(gap), [this, neighbour] { serve(neighbour); });
+}
+
+}  // namespace tidemesh::admin

@@ -1,0 +1,78 @@
+#pragma once
+
+#include "admin/admin.hpp"
+#include "admin/wave_lead.hpp"
+#include "commands/replies.hpp"
+#include "linux/io/worker.hpp"
+#include "router/router.hpp"
+#include "upgrade/slots.hpp"
+
+namespace tidemesh::shell {
+
+// Takes this router through an update: it keeps the bundle, installs it in its wave, and judges its trial.
+// With no bundle it has no thread and no file.
+class Updater final : admin::Spreader::Shelf {
+ public:
+  // `status` is the daemon's. This waits for the disk, and nothing later does.
+  Updater(const std::string& state_dir, const Settings& settings, Router& router, os::EventLoop& loop,
+          std::function<Json()> status);
+
+  void poll(Time now);
+  // Once the router has been polled too, since it asks for most of them.
+  void start_job();
+  bool wants_restart() const { return wants_restart_; }
+  // For the bundle that this process of tidemeshctl has left.
+  Reply take_given(unsigned process);
+
+ private:
+  using Step = admin::UpdateState::Step;
+  struct SavedWaves {
+    admin::Serial serial{};
+    admin::Waves waves;
+    std::optional<admin::WaveLead> lead;
+    bool operator==(const SavedWaves&) const = default;
+    auto fields() { return std::tie(serial, waves, lead); }
+  };
+
+  void write(const admin::Manifest& manifest, uint32_t offset, Buffer block,
+             std::function<void()> done) override;
+  void read(const admin::Manifest& manifest, uint32_t offset, uint32_t size,
+            std::function<void(Buffer)> done) override;
+
+  admin::Spreader& spreader() { return router_.admin(os::now()).spreader; }
+  const admin::Spreader& spreader() const { return std::as_const(router_).admin().spreader; }
+  void add_job(os::Worker::Job job, os::Worker::Done done);
+  // A job that nothing else is decided during. If it fails, the router is unable for a while.
+  void take_step(os::Worker::Job job, std::function<void()> then);
+  void on_trouble(const std::string& error);
+  void load_bundle();
+  void follow_waves();
+  void lead(Time now);
+  void install();
+  void judge_trial(Time now);
+  Step step() const;
+  std::optional<admin::UpdateState> state() const;
+
+  const Slots slots_;
+  const Settings& settings_;
+  Router& router_;
+  const std::function<Json()> status_;
+  const Time started_ = os::now();
+  Slots::Contents contents_;
+  SavedWaves waves_;
+  SavedWaves saved_;
+  admin::Serial prepared_{};
+  bool stepping_ = false;
+  bool held_ = false;
+  bool wants_restart_ = false;
+  std::string trouble_;
+  Duration retry_after_;
+  Time load_at_;
+  Time look_at_;
+  Time survey_from_;
+  // One for each neighbour that is served and each tidemeshctl that waits, and three more at most.
+  std::deque<std::pair<os::Worker::Job, os::Worker::Done>> jobs_;
+  os::Worker worker_;  // last, since its jobs use the rest
+};
+
+}  // namespace tidemesh::shell

@@ -1,0 +1,193 @@
+"""Updating a district from one signed bundle. The test plays the service manager."""
+
+import contextlib
+import json
+import os
+import subprocess
+import tarfile
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from rig import BUILD, Network, Router, Transfer, holds_for, wait_for
+from rig.switching import SMALL, WIDE, install, start_as_it_is, tidemeshd
+from rig.waiting import repeating
+
+CTL = BUILD / "tidemeshctl"
+FAST = 100_000
+
+
+class Desk:
+    """The operator's own machine."""
+
+    def __init__(self, folder: Path) -> None:
+        folder.mkdir()
+        self.folder = folder
+        line = subprocess.check_output([CTL, "new-operator-key", folder / "secret"], text=True)
+        self.key = line.split('"')[1]
+        self.program = folder / "tidemeshd"
+        subprocess.run(["strip", "-o", self.program, BUILD / "tidemeshd"], check=True)
+
+    def sign(self, label: str, settings: str = "", trial_s: int = 1, package: Path | None = None) -> Path:
+        (self.folder / "changes.toml").write_text(settings)
+        bundle = self.folder / f"{label}.bundle"
+        subprocess.run([CTL, "bundle", bundle, package or self.program, "--trial", str(trial_s),
+                        "--settings", self.folder / "changes.toml", "--operator-key", self.folder / "secret"],
+                       check=True, capture_output=True, text=True)
+        return bundle
+
+
+@pytest.fixture
+def desk(tmp_path: Path) -> Desk:
+    return Desk(tmp_path / "desk")
+
+
+def supervised(routers: list[Router]) -> contextlib.AbstractContextManager[None]:
+    def restart_those_that_ended() -> None:
+        for router in routers:
+            if not router.daemon.running() and router.daemon.wait() not in [0, 2]:
+                start_as_it_is(router)
+
+    return repeating(restart_those_that_ended, 0.1)
+
+
+def progress(router: Router) -> Any:
+    """Empty while the router restarts."""
+    return json.loads(router.attempt(CTL, "--json", "update").stdout or "{}") or {}
+
+
+def wait_for_steps(router: Router, label: str, **counts: int) -> Any:
+    def reached() -> Any:
+        now = progress(router)
+        return now if (now.get("label"), now.get("routers")) == (label, counts) else None
+
+    return wait_for(f"{label} to stand at {counts}", reached, 120)
+
+
+def program_of(router: Router) -> str:
+    return os.path.relpath(os.readlink(f"/proc/{router.daemon.pid}/exe"), router.folder)
+
+
+def started(net: Network, desk: Desk, count: int) -> list[Router]:
+    routers = net.line(count, operator_key=desk.key, link_kbps=FAST, pool=SMALL)
+    for router in routers:
+        install(router)
+    net.start(*routers)
+    return routers
+
+
+UPDATED = "state/update/current/tidemeshd"
+
+
+@pytest.mark.long
+def test_a_dozen_routers_update_under_traffic_with_one_off_and_one_split(net: Network, desk: Desk) -> None:
+    routers = net.ring(10, operator_key=desk.key, link_kbps=FAST)
+    off, apart = spurs = [net.router(name, operator_key=desk.key, link_kbps=FAST) for name in ["off", "apart"]]
+    net.link(routers[2], off)
+    bridge = net.link(routers[7], apart)
+    routers += spurs
+    net.start(*routers)
+    near, far = net.phone("near", routers[0]), net.phone("far", routers[5])
+    near.lease()
+    near.wait_to_ping(far.lease())
+    package = desk.folder / "tidemesh.tar.gz"
+    with tarfile.open(package, "w:gz", compresslevel=1) as archive:
+        archive.add(desk.program, "usr/bin/tidemeshd")
+    bundle = desk.sign("next", 'management = "fd00:7::/64"\n', trial_s=3, package=package)
+    off.stop()
+    bridge.cut()
+    wait_for("both to be missed", lambda: routers[0].number("routers") == 10)
+
+    with supervised(routers), Transfer(near, near.address, far) as download:
+        routers[0].run("sh", "-c", f"{CTL} update - <{bundle}")
+        wait_for_steps(routers[3], "next", installed=10, unheard=2)
+        download.wait_for_progress("the update")
+        start_as_it_is(off)
+        bridge.mend()
+        wait_for_steps(routers[3], "next", installed=12)
+    for router in routers:
+        assert program_of(router) == UPDATED
+        assert (router.folder / UPDATED).read_bytes() == desk.program.read_bytes()
+        assert router.ctl("status")["address"].startswith("fd00:7:")
+    assert routers[3].run(CTL, "update").split() == "update next wave 3 of 3 installed 12".split()
+
+
+def test_a_damaged_unsigned_or_older_bundle_is_refused(net: Network, desk: Desk, tmp_path: Path) -> None:
+    router, _ = started(net, desk, 2)
+    assert tidemeshd(router, "--hold") == ""
+    older, good = desk.sign("older").read_bytes(), desk.sign("good")
+    whole = good.read_bytes()
+
+    def refusal(bundle: bytes) -> str:
+        (tmp_path / "given").write_bytes(bundle)
+        done = router.attempt(CTL, "update", tmp_path / "given")
+        assert done.returncode == 2
+        return done.stderr
+
+    for place in [40, 130, len(whole) // 2, len(whole) - 1]:
+        assert "damaged" in refusal(whole[:place] + bytes([whole[place] ^ 1]) + whole[place + 1:])
+    assert "cut short" in refusal(whole[:-1])
+    assert "not a signed bundle" in refusal(desk.program.read_bytes())
+    assert "not signed with" in refusal(Desk(tmp_path / "stranger").sign("good").read_bytes())
+    assert progress(router) == {} and os.listdir(router.folder / "state/update") == []
+    router.run(CTL, "update", good)
+    assert "later bundle" in refusal(older)
+    assert "held" in wait_for_steps(router, "good", unable=1, waiting=1)["troubles"][0]["reason"]
+
+
+def test_a_bundle_cannot_change_what_would_split_the_district(desk: Desk) -> None:
+    with pytest.raises(subprocess.CalledProcessError) as refused:
+        desk.sign("wider", f'lease_s = 600\npool = "{WIDE}"\n')
+    assert "changes.toml:2: pool:" in refused.value.stderr and not (desk.folder / "wider.bundle").exists()
+
+
+@pytest.mark.parametrize("settings, reason", [("lease_s = -1", "lease_s: must be"),
+                                              ('mesh = ["absent0"]', "")], ids=["cannot start", "falls ill"])
+def test_a_bad_update_goes_back_and_stops_at_its_first_router(net: Network, desk: Desk, settings: str,
+                                                              reason: str) -> None:
+    first, other = routers = started(net, desk, 2)
+    untouched = other.daemon
+    with supervised(routers):
+        first.run(CTL, "update", bundle := desk.sign("bad", settings))
+        assert reason in wait_for_steps(other, "bad", went_back=1, waiting=1)["troubles"][0]["reason"] != ""
+        wait_for("the stop", lambda: progress(other).get("stopped") is True)
+        assert other.attempt(CTL, "update").returncode == 1
+        holds_for("the other router runs on", untouched.running, 1)
+        assert "has stopped" in other.attempt(CTL, "update", bundle).stderr
+    assert program_of(first) == "tidemeshd"
+
+
+@pytest.mark.long
+def test_a_crash_on_trial_goes_back_to_the_update_before(net: Network, desk: Desk) -> None:
+    first, other = routers = started(net, desk, 2)
+    with supervised(routers):
+        first.run(CTL, "update", desk.sign("good", 'management = "fd00:7::/64"', trial_s=3))
+        wait_for_steps(other, "good", installed=2)
+        first.run(CTL, "update", desk.sign("crashes", 'management = "fd00:8::/64"', trial_s=100))
+        wait_for_steps(other, "crashes", on_trial=1, waiting=1)
+        first.stop()  # which is no crash
+        start_as_it_is(first)
+        first.wait_ready()
+        assert first.ctl("status")["address"].startswith("fd00:8:")
+        first.kill()
+        wait_for_steps(other, "crashes", went_back=1, waiting=1)
+    assert program_of(first) == UPDATED and first.ctl("status")["address"].startswith("fd00:7:")
+
+
+@pytest.mark.long
+def test_an_updated_router_still_switches_and_yields_to_a_package(net: Network, desk: Desk) -> None:
+    first, other = routers = started(net, desk, 2)
+    with supervised(routers):
+        first.run(CTL, "update", desk.sign("good", trial_s=3))
+        wait_for_steps(other, "good", installed=2)
+        for router in routers:
+            assert tidemeshd(router, "--hold") == ""
+            router.configure(pool=WIDE)
+        with open(other.folder / "tidemeshd", "ab") as by_hand:
+            by_hand.write(b"another build")
+        for router in routers:
+            assert tidemeshd(router, "--stage", "wider") == ""
+        first.ctl("switch", "wider")
+        wait_for("the switch", lambda: all(WIDE in router.attempt(CTL, "status").stdout for router in routers))
+    assert [program_of(router) for router in routers] == [UPDATED, "tidemeshd"]
