@@ -105,12 +105,14 @@ Another model, which wrote none of them, read the differences from 33b59a2a. Of 
 | The explorer draws no NAT for a district that begins in pieces | It avoids a limit, and the check still fails there. But no other fault of exits can be found in such a district. | |
 | The rigs' cuts stop phones' packets again; the audit traces wrapped probes | Stricter | |
 | The audit's hostapd gives `connected_time` | Easier input, but the real one gives it. | |
+| The audit asks for no withdrawal of a prefix that the phone got again | The old check was wrong: it asked routers to withdraw a prefix in use. | |
+| The lab waits past 90 s for routers that are still starting, and reads a router's memory only once its program is loaded | The first is easier set-up, for runs that start so slowly. The second had counted the lab's own memory. | |
 
 ### Tests and scenarios
 
 | What went or changed | Verdict |
 |---|---|
-| Two expected failures among slow routers got other seeds, and one a larger crowd | They hide nothing, since the bugs stay listed. But one had already moved to another seed again, so each now tries up to twelve. The old seed 19 holds with 36,000 phones. |
+| Two expected failures among slow routers got other seeds, and one a larger crowd | They hide nothing, since the bugs stay listed. But one had already moved to another seed again, so each now tries up to twelve. The rarer then took six minutes. The old seed 19 holds with 36,000 phones. |
 | `last-addresses-behind-slow-links` has two residents fewer | As strict: as many addresses are left. |
 | Two flows wait 40 s to move to another border, for 30 | Withdrawn: an old flow must now stay for 30 s. The first other source must still be the spare's NAT. |
 | A guard cannot be removed while no daemon runs | **Looser:** a bug became a stated limit with no fix. The new test requires the hole, as the expected failure did, and also that a start closes it. The reader added that a phone then reaches no server beyond that router. |
