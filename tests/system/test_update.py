@@ -191,3 +191,16 @@ def test_an_updated_router_still_switches_and_yields_to_a_package(net: Network, 
         first.ctl("switch", "wider")
         wait_for("the switch", lambda: all(WIDE in router.attempt(CTL, "status").stdout for router in routers))
     assert [program_of(router) for router in routers] == [UPDATED, "tidemeshd"]
+
+
+@pytest.mark.long
+def test_a_router_with_no_room_holds_up_no_other_and_follows_once_it_has(net: Network, desk: Desk) -> None:
+    first, _, cramped = routers = net.ring(3, operator_key=desk.key, link_kbps=FAST)
+    cramped.run("mount --mkdir -t tmpfs -o size=1m tmpfs state")
+    net.start(*routers)
+    with supervised(routers):
+        first.run(CTL, "update", desk.sign("next", trial_s=3))
+        (trouble,) = wait_for_steps(first, "next", installed=2, unable=1)["troubles"]
+        assert trouble["name"] == cramped.name and "No space left" in trouble["reason"]
+        cramped.run("mount -o remount,size=100m state")
+        wait_for_steps(first, "next", installed=3)

@@ -1,0 +1,46 @@
+# One command updates the district
+
+## The problem
+
+An update was a loop over SSH. In a trial with ten lampposts, 1.35 MB took 156 s, crossed the first link ten times, and cut a download from 1,863 to 554 kbit/s.
+That is about five hours for 1,200 routers, by inference. The target was 2 MB to 1,200 simulated routers in 10 minutes, with no longer handover gap.
+
+## Decisions
+
+Only the chosen designs were built. The others lost by argument.
+
+| Question | Chosen | Others |
+|---|---|---|
+| Who installs? | The daemon unpacks the program into `state_dir`, and the installed program hands over to it. The way back is then a rename, made by a program that is known to work. | A root helper that runs dpkg or opkg would update the whole package. But it lets the network past the unit's sandbox, needs the old package for the way back, and can be left half done by a power cut. |
+| Reuse hold and switch? | No. The hand-over comes first, so a hold sees the update's program as the installed one. | A hold begins with a link in `/etc`, where the service may not write, and it freezes the settings. |
+| Settings | Keys that override the router's own file | One whole file cannot serve routers with different interfaces. |
+| Bundles of settings alone? | No: each bundle says everything, so a router that missed three needs only the last. | Differences would make routers keep and serve every bundle. |
+| Trusting a part | Each 16 KiB block ends with the next one's digest. That costs 0.2%, and one block of memory. | With one digest for the file, a router either passes on what it has not checked, or each hop waits 84 s for all of it. A list of digests takes 4 kB, and so a transfer of its own. |
+| Transport | The operator's channels, one piece at a time | TCP between neighbours needs an open port, and the simulator could not run it. |
+| Who opens a wave? | The router that was given the bundle, by surveys | Timers take silence for consent, and a bad update may silence a router. Following a neighbour that has passed takes one trial for each hop. |
+| Where the waves are kept | In the offers | A record would be a second path that could be ahead of the manifest. |
+
+A tenth of 2 Mbit/s carries 2 MiB in 84 s, and 4% in 210 s. Each hop adds a block's time, 0.7 to 1.6 s. The share never falls to nothing, since a download fills any link for as long as it lasts.
+
+## Measurements
+
+`bench/alternatives/bundle-in-the-simulator.patch` gives router 0 a bundle of 2 MiB. It measures the spreading, and not the restarts or the cost of hashing.
+
+On `generate rush --phones 6000 --seconds 420 --seed 31`, half of the 1,200 routers had it after 104 s, and **all after 183 s**. Each fetched exactly 2 MiB, and every promise held.
+The handover gap over the whole run was 10.1 ms at the median and 40.1 ms at p99. Control traffic, which includes the bundle, took 20% of a link, where the steady target is 15%.
+That is one run, with a tenth of the usual phones, and it was not repeated without the bundle.
+
+A real daemon that fetched and passed on 2.1 MB went from 6,932 to 6,964 kB at its peak.
+
+`generate rush --routers 100` lasts 50 s, and the bundle spreads for nearly all of that. Every promise held in each run.
+
+| Seed | Handover gap's median, without and with | Its p99 | Mean download, kbit/s |
+|---|---|---|---|
+| 31 | 8.2, 8.3 ms | 35.3, 33.4 ms | 647, 633 |
+| 32 | 9.1, 9.3 ms | 36.7, 34.4 ms | 619, 520 |
+| 33 | 8.2, 8.3 ms | 26.4, 27.5 ms | 815, 798 |
+
+## What went wrong
+
+The test of refusals passed, but took 84 s. A router that is given a bundle stops serving while it checks it, and so forgot what a neighbour had asked for.
+The neighbour waited 15 s and then shunned it for a minute. A router that has forgotten now says so in its next offer.
