@@ -20,9 +20,10 @@ add_custom_command(OUTPUT ${bpf_object} DEPENDS ${bpf_source} DEPFILE ${bpf_obje
   COMMAND ${BPF_COMPILER} -target ${bpf_target} -std=c++20 -O2 -g -fno-exceptions -Wall -Wextra
           -Wno-missing-field-initializers -I${CMAKE_CURRENT_SOURCE_DIR} -idirafter ${KERNEL_INCLUDE}
           -fdebug-prefix-map=${PROJECT_SOURCE_DIR}=. -MD -MF ${bpf_object}.d -c ${bpf_source} -o ${bpf_object})
-if(CMAKE_CROSSCOMPILING)
-  add_custom_command(OUTPUT ${bpf_object} APPEND COMMAND llvm-strip-19 --strip-debug ${bpf_object})  # BTF stays
-endif()
+# Of that information only .BTF is needed. The rest is three quarters of the object, which stays in memory.
+find_program(BPF_STRIP NAMES llvm-strip llvm-strip-19 REQUIRED)
+add_custom_command(OUTPUT ${bpf_object} APPEND
+  COMMAND ${BPF_STRIP} --strip-debug -R .BTF.ext -R .rel.BTF.ext --wildcard -N "LBB*" ${bpf_object})
 set_source_files_properties(linux/kernel/programs.cpp PROPERTIES
   OBJECT_DEPENDS ${bpf_object} COMPILE_DEFINITIONS TIDEMESH_BPF_OBJECT="${bpf_object}")
 
@@ -51,10 +52,15 @@ if(NOT CMAKE_CROSSCOMPILING)
   target_compile_definitions(tidemesh_shell PRIVATE TOML_FLOAT_CHARCONV=1)
 endif()
 target_link_libraries(tidemesh_shell PUBLIC tidemesh_core ${KERNEL_LDFLAGS} Threads::Threads)
-# JSON and TOML are large and seldom run.
-set_source_files_properties(daemon/config.cpp daemon/config_file.cpp daemon/control.cpp daemon/metrics.cpp
-  daemon/daemon.cpp daemon/operator_commands.cpp daemon/live_map.cpp commands/roster.cpp commands/history_command.cpp
-  upgrade/updater.cpp PROPERTIES COMPILE_OPTIONS -Os)
+# All of the program stays in memory, so code that runs for no packet and no roam is built for size.
+# GCC then takes a checked std::optional for uninitialised.
+file(GLOB seldom_run CONFIGURE_DEPENDS admin/*.cpp backup/*.cpp commands/*.cpp daemon/*.cpp history/*.cpp ownership/*.cpp
+  records/*.cpp store/*.cpp upgrade/*.cpp linux/firewall*.cpp linux/uplink*.cpp linux/kernel/interface*.cpp)
+set_source_files_properties(${seldom_run} leasing/store.cpp leasing/quorum.cpp leasing/witness.cpp linux/garden.cpp
+  linux/io/disk.cpp linux/io/nft.cpp linux/io/process.cpp linux/io/stream_server.cpp linux/kernel/access_ports.cpp
+  linux/kernel/features.cpp linux/kernel/filters.cpp linux/kernel/links.cpp linux/kernel/networks.cpp
+  linux/kernel/routing_tables.cpp linux/kernel/surroundings.cpp linux/kernel/sysctls.cpp linux/kernel/undo.cpp
+  DIRECTORY . .. PROPERTIES COMPILE_OPTIONS "-Os;-Wno-unknown-warning-option;-Wno-maybe-uninitialized")
 
 add_executable(tidemeshd daemon/main.cpp)
 target_link_libraries(tidemeshd PRIVATE tidemesh_shell -Wl,--gc-sections)
