@@ -2,6 +2,7 @@
 
 #include "access/server.hpp"
 #include "leasing/conflicts.hpp"
+#include "leasing/nearby.hpp"
 #include "leasing/quorum.hpp"
 #include "leasing/stays.hpp"
 #include "leasing/witness.hpp"
@@ -105,6 +106,7 @@ class Leasing final : ownership::Environment {
   uint32_t agreed_size_ = 0;  // as the Store has it
   ownership::Ownership ownership_;
   Stays stays_;
+  Nearby nearby_{context_, table_, mesh_, helpers_.store};
   std::map<std::optional<Mac>, Timer> timers_;  // one for each open exchange, and the steward's
   std::vector<Message> to_self_;                // two at most for each open exchange
   Timer to_self_timer_;

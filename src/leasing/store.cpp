@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "leasing/spare_entry.hpp"
 #include "store/log.hpp"
 
 namespace tidemesh::leasing {
@@ -83,7 +84,7 @@ void Store::load(Bytes file) {
     context_.problem("disk_damage",
                      fmt::format("skipped {} damaged bytes in the lease file", contents.damaged_bytes));
   }
-  std::vector<std::pair<Claim, Seconds>> loaded;
+  std::vector<FiledClaim> loaded;
   for (const Bytes entry : contents.entries) {
     Reader in(entry);
     Claim record{.address = {in.u32()}};
@@ -104,6 +105,12 @@ void Store::load(Bytes file) {
       read_clocks(in);
       continue;
     }
+    if (record.address == kSparesEntry) {
+      std::ranges::copy_if(read_spares(in), std::back_inserter(loaded), [&](const FiledClaim& spare) {
+        return table::well_formed(spare.record, context_.settings.pool);
+      });
+      continue;
+    }
     if (record.address == kAbsenceEntry) {
       const uint32_t hardware = in.number(3);
       if (routers_.contains(hardware)) absences_[hardware] = 1h * in.u8();
@@ -122,10 +129,10 @@ void Store::load(Bytes file) {
       context_.count("disk_entries_ignored");
       continue;
     }
-    epoch_ = std::min<Time>(epoch_, context_.now - written);
-    loaded.emplace_back(record, until);
+    loaded.push_back({record, written, until});
   }
-  for (auto& [record, until] : loaded) {
+  for (const FiledClaim& filed : loaded) epoch_ = std::min<Time>(epoch_, context_.now - filed.written);
+  for (auto& [record, written, until] : loaded) {
     record.until = epoch_ + until;
     if (record.until > context_.now) {
       keep(record);
@@ -247,11 +254,16 @@ bool Store::saving(Ipv4 address) const {
   return std::ranges::any_of(waiting_, claims) || std::ranges::any_of(syncing_, claims);
 }
 
-bool Store::add_note(const Claim& record) {
+bool Store::adopt(const Claim& record) {
   if (record.until <= context_.now) return false;
   if (!keeps(record) && kept_.size() >= kMaxKept / 2) return false;
   if (keeps(record) && copies(kept_.at(record.name()), record)) return false;
   keep(record);
+  return true;
+}
+
+bool Store::add_note(const Claim& record) {
+  if (!adopt(record)) return false;
   write_lazily(record);
   return true;
 }
@@ -292,8 +304,15 @@ void Store::lift_doubt(const Claim& record) {
 
 void Store::note_soon(const Claim& record) {
   const auto same = [&](const Claim& waiting) { return waiting.same_claim(record); };
-  const bool unsaved = !keeps(record) || std::ranges::any_of(unwritten_, same);
-  if (add_note(record) || !unwritten_.empty()) write_within(unsaved ? kAtOnce : kSoon);
+  const bool overflowed = unwritten_.size() >= kMaxUnwritten;
+  if (add_note(record) || overflowed || std::ranges::any_of(unwritten_, same)) write_within(kAtOnce);
+}
+
+// The ending is for a file that cannot be replaced.
+void Store::end_spares(const Claim& ending) {
+  add_note(ending);
+  must_replace_ = true;
+  write_within(kSoon);
 }
 
 bool Store::erase_loan(const Claim& loan) {
@@ -366,7 +385,7 @@ void Store::on_era_joined() {
   const auto dated_here = [](const auto& entry) {
     return entry.second.state != Claim::State::lent && !entry.second.recalled();
   };
-  if (over == 0 && std::ranges::none_of(kept_, dated_here)) return;
+  if (over == 0 && spares_written_ == 0 && std::ranges::none_of(kept_, dated_here)) return;
   must_replace_ = true;
   write_within(kSoon);
 }
@@ -374,6 +393,13 @@ void Store::on_era_joined() {
 void Store::write_within(Duration delay) {
   write_by_ = std::min(write_by_, context_.now + delay);
   if (disk_ != Disk::busy) write_timer_.set(context_.timers, write_by_, [this] { write(); });
+}
+
+bool Store::mostly_spent() const {
+  // With no record to move the file's clock, the spares would never run out.
+  if (spares_written_ > 0 && kept_.empty()) return true;
+  const size_t needed = kept_.size() + (spares_written_ > 0 ? spares_->wanted() : 0);
+  return written_ + spares_written_ > 2 * needed + kSlackEntries;
 }
 
 void Store::write() {
@@ -387,7 +413,7 @@ void Store::write() {
   if (!waiting_.empty()) write_by_ = context_.now;
   writing_ = std::exchange(unwritten_, {});
   ring_writing_ = std::exchange(ring_unwritten_, false);
-  send(std::exchange(must_replace_, false) || written_ > 2 * kept_.size() + kSlackEntries);
+  send(std::exchange(must_replace_, false) || mostly_spent());
 }
 
 void Store::send(bool replace, bool in_its_stead) {
@@ -398,6 +424,7 @@ void Store::send(bool replace, bool in_its_stead) {
     encode_clocks(file);
     for (const auto& [key, record] : kept_) encode(file, covering(record));
     written_ = kept_.size();
+    if (spares_ != nullptr) spares_->on_replacing();
   } else {
     if (ring_writing_) encode_ring(file);
     const bool only_time = writing_.empty() && syncing_.empty();
@@ -406,6 +433,12 @@ void Store::send(bool replace, bool in_its_stead) {
     if (only_time && !kept_.empty()) encode(file, kept_.begin()->second);
     for (const Claim& record : writing_) encode(file, covering(record));
     written_ += only_time ? 2 : writing_.size();
+    if (spares_ != nullptr && !kept_.empty()) {
+      std::vector<Claim> spares = spares_->take();
+      for (Claim& record : spares) record = covering(record);
+      write_spares(file, spares, clock_, context_.now, epoch_);
+      spares_written_ += spares.size();
+    }
   }
   for (const auto& [record, done] : syncing_) encode(file, covering(record));
   written_ += syncing_.size();
@@ -432,6 +465,10 @@ void Store::on_saved(std::string_view error) {
   // A disk is mended only when a write has finished in time.
   const bool late = std::exchange(disk_, Disk::idle) == Disk::overdue;
   const std::string failure = late && error.empty() ? error_ : std::string(error);
+  if (spares_ != nullptr) {
+    spares_->on_written(failure.empty());
+    if (failure.empty() && replacing_ && std::exchange(spares_written_, 0) > 0) spares_->on_replaced();
+  }
   // A disk may have room for more leases, though not for a second copy of the file.
   if (!failure.empty() && replacing_ && can_append_) {
     context_.problem("disk_cramped", "cannot replace the lease file, so it can only grow: " + failure);

@@ -19,7 +19,26 @@ class Store {
  public:
   using Done = std::function<void(bool saved)>;
 
+  // A source of spare copies, which ride in appends but cause none. They are not kept, so a new file has
+  // none.
+  class Spares {
+   public:
+    virtual ~Spares() = default;
+    virtual std::vector<Claim> take() = 0;
+    // How many it would have in a file with nothing spent.
+    virtual size_t wanted() const = 0;
+    // After every write.
+    virtual void on_written(bool saved) = 0;
+    // From the first until the second, the file may or may not have what was taken.
+    virtual void on_replacing() = 0;
+    virtual void on_replaced() = 0;
+  };
+
   Store(Context& context, const table::Clock& clock, Bytes file);
+
+  void carry(Spares& spares) { spares_ = &spares; }
+  // Writes an ending, and replaces the file, which may have a spare copy of any claim that it ends.
+  void end_spares(const Claim& ending);
 
   // What the file held when it was read. Given once.
   std::vector<Claim> recall() { return std::exchange(recalled_, {}); }
@@ -43,8 +62,10 @@ class Store {
   void save(const Claim& record, Done done);
   // These are not worth a page of flash each, so they wait a little for the next write.
   void note(const Claim& record);
-  // The same, but within 5 s, and at once if the file lacks the claim.
+  // The same, but at once.
   void note_soon(const Claim& record);
+  // Keeps a record for the next file, without writing it to this one. False if it is no news, or has no room.
+  bool adopt(const Claim& record);
   // Only if it ends something that is kept.
   void note_ending(const Claim& ending);
   // Only if it is a running record of a claim that is kept as doubted.
@@ -80,6 +101,7 @@ class Store {
   void write_time_when_idle();
   void write_lazily(const Claim& record);
   void encode_ring(Writer& file) const;
+  bool mostly_spent() const;
   void write();
   // An append that is `in_its_stead` follows a replacement that has failed.
   void send(bool replace, bool in_its_stead = false);
@@ -112,7 +134,9 @@ class Store {
   bool has_given_up_ = false;  // on saves that an overdue write may yet put in the file
   bool foreign_ = false;
   bool time_noted_ = false;
-  size_t written_ = 0;  // entries in the file
+  size_t written_ = 0;  // entries in the file, but for spares
+  size_t spares_written_ = 0;
+  Spares* spares_ = nullptr;
   Time last_write_;
   Time time_needed_until_ = Time::min();
   Time write_by_ = kNever;

@@ -7,6 +7,7 @@
 #include "admin/spreader.hpp"
 #include "admin/uplink_echo.hpp"
 #include "fuzz/recording.hpp"
+#include "leasing/spare_entry.hpp"
 #include "records/admissions.hpp"
 #include "records/bans.hpp"
 #include "records/notices_file.hpp"
@@ -75,7 +76,12 @@ Seeds store_seeds() {
   Writer entries;
   entries.u8(1);
   for (const Bytes entry : store::read(file).entries) entries.u8(entry.size()).put(entry);
-  return {Writer().u8(0).put(file).take(), entries.take()};
+  Writer spare;
+  spare.u32(leasing::kSparesEntry.value).u32(40).number(1, 3).u32(1000);
+  spare.u32(access::test::address(10).value).put(access::test::phone(0).bytes).u16(7);
+  spare.varint(10).varint(20).varint(400).varint(3600);
+  return {Writer().u8(0).put(file).take(), entries.take(),
+          Writer().u8(1).u8(spare.size()).put(spare.bytes()).take()};
 }
 
 Seeds records_seeds() {
