@@ -15,3 +15,5 @@
 **Cost.** In `day --routers 100 --seed 5` in the simulator, a router's flash writes rose from 36 to 49 MB a day with the wait of 5 s, and to 91 MB with 0.25 s. The lab's target is 50.
 
 **Tests.** `SideOfASplit.RemembersThePhonesThatStandInItAfterAPowerCut` and `SideOfASplit.RemembersThePhonesThatCameJustBeforeItsPowerCut`.
+
+**Later,** [spare copies](spare-copies.md) took the cost back to 49 MB.

@@ -70,3 +70,24 @@ library along. The idle daemon's peak RSS rose from 2,652 kB to 4,508 kB. Its pr
 where other programs use the same C library, stayed at 1.5 MB. Building libmnl from source would save the 1 MB of libc,
 but every build would then need a download. One thing got simpler: the lab can preload its clock into the daemon
 itself, so the second, dynamic program is gone.
+
+## A megabyte of program
+
+The aim was 11 MB for the busiest router. **It is missed.** With 60,000 leases on 60 routers, the largest had these parts, in kB:
+
+| Heap | Program | libc, libm and the loader | BPF maps and programs | Stacks |
+|---|---|---|---|---|
+| 6,140 | 4,320 | 2,110 | 1,590 | 70 |
+
+By heaptrack, the heap peaked at 5.5 MB. At the end the table had 3.2, the lease file's records 0.6, and the state of stations 0.5. The last two are high, because each router had granted 1,000 leases.
+Scaled from 300 simulated routers, knowing 1,200 adds about 1 MB. Hash buckets are 0.65 MB of the maps.
+
+| Change | Program, kB |
+|---|---|
+| The embedded BPF object loses its DWARF, line tables and labels | 680 less |
+| `-Os` for all code that runs for no packet and no roam | about 510 less |
+
+On 20 routers, the largest fell from 10.2 to 9.3 MB in each of three pairs of runs. With 60,000 leases, on a very busy machine, it was 15.5, 16.1 and 15.8 MB before, and 17.4, 15.4 and 15.5 after.
+The first two of the former and the first of the latter were void. The later build also makes [spare copies](spare-copies.md). Why it gained less there was not traced.
+
+Linking libm statically would save 0.3 MB, but its `ceil` needs a static C library too. That would save about 1 MB more, and is ruled out above.
