@@ -1,6 +1,7 @@
 #include "admin/admin.hpp"
 
 #include "admin/terms.hpp"
+#include "records/members.hpp"
 
 namespace tidemesh::admin {
 
@@ -23,11 +24,16 @@ Admin::Admin(Context& context, babel::Speaker& speaker, mesh::Mesh& mesh, mesh::
       replicator(context, mesh, channels_, records),
       border(context, speaker, standings, known_borders),
       switchover(context, records, [this] { return views.status(); }),
-      spreader(context, speaker, mesh, channels_) {}
+      spreader(context, speaker, mesh, channels_),
+      membership(context, records, [this, &speaker] {
+        speaker.on_borders_listed();
+        border.review();
+      }) {}
 
 void Admin::poll() {
   records.poll();
   switchover.poll();
+  membership.poll();
   replicator.poll();
   spreader.poll();
 }
@@ -84,6 +90,11 @@ Health Admin::health() const {
                 .load = load(),
                 .update = installation.update()};
   std::ranges::transform(context_.settings.keys, std::back_inserter(health.keys), fingerprint);
+  if (const std::optional<PublicKey> key = installation.public_key(); key && context_.settings.operator_key) {
+    const auto member = find_member(records, context_.id.hardware());
+    const bool enrolled = member && !member->revoked && member->key == key;
+    health.public_key = enrolled ? std::string() : std::string(key->begin(), key->end());
+  }
   return health;
 }
 

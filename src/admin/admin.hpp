@@ -2,6 +2,7 @@
 
 #include "admin/border.hpp"
 #include "admin/management.hpp"
+#include "admin/membership.hpp"
 #include "admin/replicator.hpp"
 #include "admin/spreader.hpp"
 #include "admin/survey.hpp"
@@ -28,6 +29,7 @@ class Admin final : Channels::Listener {
   struct Installation {
     std::string version;
     bool has_uplink = false;
+    std::function<std::optional<PublicKey>()> public_key = [] { return std::nullopt; };
     std::function<bool()> access_up = [] { return true; };
     std::function<bool()> disk_failing = [] { return false; };  // for a file other than the leases'
     std::function<void(const Acquaintances::Entry&)> on_met = [](const Acquaintances::Entry&) {};
@@ -79,6 +81,7 @@ class Admin final : Channels::Listener {
   Border border;
   Switchover switchover;
   Spreader spreader;
+  Membership membership;
 };
 
 }  // namespace tidemesh::admin

@@ -18,8 +18,9 @@ void Border::review() {
   if (!checked_) return;
   admitted_ = checked_->best() != Upstream::down && (admitted_ || has_room());
   if (context_.settings.pool.ipv6) look_for_the_prefix();
-  Entry own{.upstream = admitted_ ? *checked_ : Upstreams(),
-            .preference = context_.settings.uplink_preference};
+  // An unlisted border's route would be ignored, so it passes on a listed one's instead.
+  const bool offers = admitted_ && context_.may_be_border(context_.id.hardware());
+  Entry own{.upstream = offers ? *checked_ : Upstreams(), .preference = context_.settings.uplink_preference};
   if (prefix_elsewhere_) own.upstream.v6 = Upstream::down;
   standings_.publish(own.upstream, own.preference);
   announce(true, own);

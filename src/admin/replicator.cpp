@@ -141,6 +141,13 @@ bool Replicator::catching_up() const {
   return busy_ && std::ranges::any_of(peers_, [](const auto& each) { return each.second.may_have_more(); });
 }
 
+bool Replicator::copying() const {
+  return busy_ && std::ranges::any_of(peers_, [](const auto& each) {
+           const Peer& peer = each.second;
+           return peer.may_have_more() || peer.owed_now || peer.owed_digest || peer.pulled_from;
+         });
+}
+
 void Replicator::ask_for(const Name& name) {
   for (const auto& [neighbour, peer] : peers_) {
     if (peer.may_have_more() && channels_.has_room(neighbour, kMostQueued))

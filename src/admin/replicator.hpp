@@ -64,6 +64,8 @@ class Replicator final : records::RecordSet::Watcher {
   void rush(const records::Name& name, Rush way);
   // A neighbour may have records that this router lacks.
   bool catching_up() const;
+  // That, or a neighbour is waiting for some from this one.
+  bool copying() const;
   // For a record that cannot wait for the rest of the catch-up.
   void ask_for(const records::Name& name);
   // It needs no timer, since a router is polled for each Hello.

@@ -38,8 +38,10 @@ struct Health {
   std::optional<uint32_t> exit;  // for its phones' new IPv4 connections
   std::optional<Load> load;
   std::optional<UpdateState> update;
+  std::optional<std::string> public_key;  // empty once it is enrolled
   auto fields() {
-    return std::tie(version, keys, staged, ready, disk_failing, uplink, phones, exit, load, update);
+    return std::tie(version, keys, staged, ready, disk_failing, uplink, phones, exit, load, update,
+                    public_key);
   }
 };
 

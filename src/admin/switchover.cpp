@@ -64,7 +64,8 @@ void Switchover::poll() {
   // The rest of the district has switched, and can no longer pass records to this part of it.
   const uint32_t heard = std::exchange(context_.switch_heard, 0);
   if (heard == 0 || staged_.label.empty()) return;
-  if (heard == hash_of(staged_.label)) order(staged_.label);
+  // With an operator's key the order itself is handed over.
+  if (heard == hash_of(staged_.label) && !context_.settings.operator_key) order(staged_.label);
   // A router that has missed the undoing repeats the order too, but knows of no switch that is new here.
   const bool known =
       std::ranges::any_of(orders_, [&](const auto& each) { return hash_of(each.value) == heard; });

@@ -32,6 +32,7 @@ enum Type : uint8_t {
   kSwitched = 228,
   kHeard = 229,
   kGauge = 230,
+  kHanded = 231,
 };
 
 enum Encoding : uint8_t { kWildcard, kIpv4, kIpv6, kLinkLocal, kIpv4ViaIpv6, kEncodings };

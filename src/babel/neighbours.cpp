@@ -122,7 +122,7 @@ void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, By
   if (context_.now - arrived > kLongStall) return context_.count("babel_stale");
   const auto envelope = open_envelope(packet);
   if (!envelope) return context_.count("babel_malformed");
-  if (!check_mac(from, to, *envelope)) return overhear_switch(from, to, *envelope);
+  if (!check_mac(from, to, *envelope)) return overhear(from, to, *envelope);
   lateness_.on_late(context_.now, context_.now - arrived - (multicast ? kRoutineWait : 0s));
   const auto tlvs = parse_body(envelope->body);
   if (!tlvs) return context_.count("babel_malformed");
@@ -196,16 +196,31 @@ bool Neighbours::check_mac(const NextHop& from, const Ipv6& to, const Envelope& 
 
 // A switch may change the MAC's algorithm, and a router that missed it must still hear of
 // it. A replay can only repeat an order that was given.
-void Neighbours::overhear_switch(const NextHop& from, const Ipv6& to, const Envelope& envelope) {
+void Neighbours::overhear(const NextHop& from, const Ipv6& to, const Envelope& envelope) {
   if (to != kAllRouters || context_.settings.keys.empty()) return;
   const auto tlvs = parse_body(envelope.body);
-  const Switched* switched = tlvs ? babel::find<Switched>(*tlvs) : nullptr;
+  if (!tlvs) return;
+  trade_records(*find_interface(from.interface), *tlvs);
+  const auto* switched = babel::find<Switched>(*tlvs);
   if (!switched) return;
   for (const MacAlgorithm algorithm : {MacAlgorithm::blake2s128, MacAlgorithm::hmac_sha256}) {
     Settings changed{.keys = context_.settings.keys};
     changed.mac_algorithm = algorithm;
     if (authentic(changed, from.address, to, envelope)) context_.switch_heard = switched->change;
   }
+}
+
+// Nothing here is believed: a record speaks by its signature, and a sealed key is of use only to its router.
+void Neighbours::trade_records(Interface& interface, const std::vector<Tlv>& tlvs) {
+  if (!context_.settings.operator_key) return;
+  for (const Tlv& tlv : tlvs) {
+    if (const auto* handed = std::get_if<Handed>(&tlv)) context_.on_handed(handed->record);
+  }
+  const auto* sender = babel::find<Identity>(tlvs);
+  if (!sender) return;
+  Writer chunk;
+  for (const Buffer& record : context_.hand_to(sender->id.hardware())) write(chunk, Handed{record});
+  if (!chunk.empty()) enqueue(interface.multicast, chunk.take());
 }
 
 void Neighbours::note_stranger(const NextHop& at, std::string_view counter, std::string_view note) {
@@ -299,6 +314,7 @@ void Neighbours::read_link_tlvs(Neighbour& neighbour, Time arrived, const Ipv6& 
     link.on_stock_restart(now);
     publish(neighbour);
   }
+  if (!neighbour.foreign.empty()) trade_records(*neighbour.interface, tlvs);
   // From any other neighbour the order comes as a notice, with its terms.
   if (const auto* switched = babel::find<Switched>(tlvs); switched != nullptr && !neighbour.foreign.empty())
     context_.switch_heard = switched->change;
@@ -602,10 +618,11 @@ void Neighbours::flush_multicast(Interface& interface) {
     return !other.foreign.empty() && now < other.last_packet + 5s;
   };
   const bool stranger = !strangers_.empty() && now < strangers_.back().heard + 5s;
-  if (context_.switch_ordered != 0 && (stranger || std::ranges::any_of(table_, left_behind)))
-    write(chunk, Switched{context_.switch_ordered});
+  const bool outsider = stranger || std::ranges::any_of(table_, left_behind);
+  if (context_.switch_ordered != 0 && outsider) write(chunk, Switched{context_.switch_ordered});
   // An IHU never travels without the identity, so no tidemesh router takes this one for a stock router.
-  if (!chunk.empty()) {
+  // A stranger may have a new key for this router, if it knows who this is.
+  if (!chunk.empty() || (outsider && context_.settings.operator_key)) {
     write(chunk, identity(interface));
     interface.multicast.insert(interface.multicast.begin(), chunk.take());
   }

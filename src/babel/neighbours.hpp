@@ -95,7 +95,8 @@ class Neighbours {
   void note_heard(Neighbour& neighbour, const std::vector<Tlv>& tlvs) const;
   bool check_mac(const NextHop& from, const Ipv6& to, const Envelope& envelope);
   bool check_freshness(Neighbour& neighbour, const std::vector<Tlv>& tlvs, bool multicast);
-  void overhear_switch(const NextHop& from, const Ipv6& to, const Envelope& envelope);
+  void trade_records(Interface& interface, const std::vector<Tlv>& tlvs);
+  void overhear(const NextHop& from, const Ipv6& to, const Envelope& envelope);
   void note_stranger(const NextHop& at, std::string_view counter, std::string_view note);
   void read_link_tlvs(Neighbour& neighbour, Time arrived, const Ipv6& self, const std::vector<Tlv>& tlvs);
   void read_identity(Neighbour& neighbour, Time arrived, const Identity& identity);

@@ -50,6 +50,10 @@ bool outlived(const Source& source, const Destination& destination, Uptime now) 
          });
 }
 
+bool from_border(const Route& route) {
+  return route.origin == kUplinks && route.distance.metric % kDrainPenalty == 0;
+}
+
 // RFC 8966 appendix C.
 bool martian(const Prefix& prefix) {
   const uint8_t first = prefix.bytes[0];
@@ -99,7 +103,10 @@ void PrefixRoutes::restore(const Preserved& preserved) {
 }
 
 void PrefixRoutes::set_toll(NeighbourId neighbour, uint16_t toll) {
-  if (std::exchange(tolls_.at(neighbour), toll) == toll) return;
+  if (std::exchange(tolls_.at(neighbour), toll) != toll) select_defaults();
+}
+
+void PrefixRoutes::select_defaults() {
   for (const Prefix& everything : {Prefix::of(Ipv4{}, 0), Prefix::of(Ipv6{}, 0)}) {
     if (const auto index = table_.find(everything)) select(*index);
   }
@@ -305,6 +312,9 @@ void PrefixRoutes::select(Index index) {
 
 uint32_t PrefixRoutes::metric_of(const Destination& destination, const Route& route) const {
   const Neighbour& neighbour = *neighbours_.find(route.neighbour);
+  // The uplinks announce as one, so only a border's neighbours can tell whose a route is.
+  if (from_border(route) && neighbour.tidemesh && !context_.may_be_border(neighbour.link.id().hardware()))
+    return kInfinity;
   // Host routes are too many to move for a busy link or a fade.
   const uint32_t toll = tolls_.at(route.neighbour) + (neighbour.suspect ? kLastResort : 0);
   const uint32_t heard = route.distance.metric;
@@ -336,8 +346,7 @@ const Route* PrefixRoutes::choose(Destination& destination) const {
 bool PrefixRoutes::still_there(const Destination& destination, const Route& route) const {
   const bool forwarding =
       destination.installed == Installed::route || destination.installed == Installed::trail;
-  const bool from_border = route.origin == kUplinks && route.distance.metric % kDrainPenalty == 0;
-  return !forwarding || !from_border || destination.next_hop == route.neighbour ||
+  return !forwarding || !from_border(route) || destination.next_hop == route.neighbour ||
          neighbours_.confirm(route.neighbour);
 }
 

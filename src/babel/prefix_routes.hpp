@@ -21,6 +21,7 @@ class PrefixRoutes {
 
   void announce(const Prefix& prefix, bool last_resort);
   void retract(const Prefix& prefix);
+  void select_defaults();
   void drain();
   void vacate();
   bool reaches(const Prefix& prefix) const;

@@ -83,6 +83,8 @@ void Speaker::restore(const Preserved& preserved) { parts_->routes.restore(prese
 
 void Speaker::on_settings_changed() { parts_->neighbours.on_settings_changed(); }
 
+void Speaker::on_borders_listed() { parts_->routes.select_defaults(); }
+
 void Speaker::drain() { parts_->routes.drain(); }
 
 void Speaker::vacate() { parts_->routes.vacate(); }

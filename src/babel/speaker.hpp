@@ -54,6 +54,7 @@ class Speaker {
   void on_unanswered(const NextHop& to, bool stopped);
   void restore(const Preserved& preserved);
   void on_settings_changed();
+  void on_borders_listed();
   void drain();
   // Takes its routes out of the forwarding tables. Nothing may be called after it.
   void vacate();

@@ -113,6 +113,11 @@ struct Switched {
   uint32_t change = 0;
 };
 
+// A record that the operator has signed, which counts whatever the packet's MAC. This too must stay as it is.
+struct Handed {
+  Bytes record;
+};
+
 // The sender hears that router's Hellos, and has no link with it. An IHU cannot say so before the handshake.
 struct Heard {
   Ipv6 about;
@@ -130,8 +135,9 @@ struct Message {
   Buffer bytes;
 };
 
-using Tlv = std::variant<AckRequest, Ack, Hello, Ihu, Update, RouteRequest, SeqnoRequest, PacketCounter,
-                         ChallengeRequest, ChallengeReply, Identity, Probe, Switched, Heard, Gauge, Message>;
+using Tlv =
+    std::variant<AckRequest, Ack, Hello, Ihu, Update, RouteRequest, SeqnoRequest, PacketCounter,
+                 ChallengeRequest, ChallengeReply, Identity, Probe, Switched, Handed, Heard, Gauge, Message>;
 
 // A packet's parts, found without reading its body. They point into the packet.
 struct Envelope {
@@ -174,6 +180,7 @@ void write(Writer& out, const ChallengeReply& reply);
 void write(Writer& out, const Identity& identity);
 void write(Writer& out, const Probe& probe);
 void write(Writer& out, const Switched& switched);
+void write(Writer& out, const Handed& handed);
 void write(Writer& out, const Heard& heard);
 void write(Writer& out, const Gauge& gauge);
 

@@ -113,6 +113,9 @@ class Parser {
       case kSwitched:
         tlvs_.emplace_back(Switched{in.u32()});
         return;
+      case kHanded:
+        tlvs_.emplace_back(Handed{in.rest()});
+        return;
       case kHeard:
         tlvs_.emplace_back(Heard{{in.array<16>()}});
         return;

@@ -115,6 +115,8 @@ void write(Writer& out, const Probe& probe) {
 
 void write(Writer& out, const Switched& switched) { Open(out, kSwitched)->u32(switched.change); }
 
+void write(Writer& out, const Handed& handed) { Open(out, kHanded)->put(handed.record); }
+
 void write(Writer& out, const Heard& heard) { Open(out, kHeard)->put(heard.about.bytes); }
 
 void write(Writer& out, const Gauge& gauge) { Open(out, kGauge)->u8(gauge.kind).u8(gauge.size); }

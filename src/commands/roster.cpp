@@ -216,7 +216,7 @@ Json router_line(const Roster::Entry& entry, const Roster::List& list,
             {"address", management ? Json(admin::management_address(*management, row.hardware)) : Json()},
             {"shares_id", entry.shares_id}};
   for (const char* key : {"version", "keys", "staged", "ready", "phones", "disk", "uplink", "carries", "exit",
-                          "exit_name", "update"})
+                          "exit_name", "update", "enrolled", "public_key"})
     line[key] = nullptr;
   if (!row.health) return line;
   const admin::Health& health = *row.health;
@@ -230,6 +230,9 @@ Json router_line(const Roster::Entry& entry, const Roster::List& list,
   line["uplink"] = uplink_word(health.uplink);
   line["carries"] = load_line(health.load);
   if (health.update) line["update"] = update_line(*health.update);
+  line["enrolled"] = health.public_key && health.public_key->empty();
+  if (health.public_key && !health.public_key->empty())
+    line["public_key"] = to_hex(os::bytes_of(*health.public_key));
   if (!health.exit) return line;
   line["exit"] = short_id(*health.exit);
   if (list.border_names.contains(*health.exit)) line["exit_name"] = list.border_names.at(*health.exit);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -34,6 +35,8 @@ struct Context {
     host.report({.kind = EventKind::problem, .detail = detail});
   }
 
+  bool may_be_border(uint32_t router) const { return !listed_borders || listed_borders->contains(router); }
+
   Settings settings;
   Host& host;
   const RouterId id;
@@ -49,6 +52,12 @@ struct Context {
   // of.
   uint32_t switch_ordered = 0;
   uint32_t switch_heard = 0;
+  std::optional<std::set<uint32_t>> listed_borders;  // once the operator has signed a list
+  // Signed records for a router with which there is no link, and from one.
+  std::function<std::vector<Buffer>(uint32_t router)> hand_to = [](uint32_t) {
+    return std::vector<Buffer>();
+  };
+  std::function<void(Bytes)> on_handed = [](Bytes) {};
   Timers timers;
 
  private:

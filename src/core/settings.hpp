@@ -86,7 +86,7 @@ struct Settings {
   std::optional<Prefix> management;
   uint8_t uplink_preference = 100;  // new connections take the working border that has the highest
   // Lets routers tell the operator's word from a thief's. Off because only the operator can make the key; set
-  // it in any district whose routers can be stolen.
+  // it in any district whose routers can be stolen (journal/stolen-lamppost.md).
   std::optional<PublicKey> operator_key;
 
   Seconds tentative_lease() const { return std::min<Seconds>(120s, lease / 2); }

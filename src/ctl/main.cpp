@@ -2,6 +2,7 @@
 
 #include "backup/restore.hpp"
 #include "commands/client.hpp"
+#include "ctl/signer.hpp"
 #include "ctl/tables.hpp"
 #include "ctl/updates.hpp"
 #include "daemon/operator_key.hpp"
@@ -46,7 +47,9 @@ int print_answer(const Options& options, const std::vector<Json>& lines) {
   const auto names_one = [](const Json& lease) {
     return lease.at("when") == "then" && !lease.at("phone").is_null();
   };
+  const auto left_out = [](const Json& router) { return router.contains("left_out"); };
   const bool failed =
+      (command == "enrol" && std::ranges::any_of(lines, left_out)) ||
       (command == "find" && std::ranges::none_of(lines, holds)) ||
       (command == "trace" && lines.back().at("outcome") != "delivers") ||
       (command == "history" && std::ranges::none_of(lines.at(0).value("leases", Json()), names_one));
@@ -90,6 +93,16 @@ int run(Options options) {
     flush_output();
     return 0;
   }
+  if (command == "enrol" || command == "revoke") {
+    if (options.operator_key.empty()) throw std::invalid_argument(command + " needs --operator-key FILE");
+    const ctl::Signer signer(options.socket, options.operator_key);
+    const auto routers = options.request.value("routers", std::vector<std::string>());
+    return print_answer(options, command == "enrol"
+                                     ? signer.enrol(routers)
+                                     : signer.revoke(routers, options.request.contains("force")));
+  }
+  if (!options.operator_key.empty() && (command == "ban" || command == "unban" || command == "switch"))
+    return print_answer(options, ctl::Signer(options.socket, options.operator_key).order(options.request));
   if (command == "find") options.request["exits"] = true;
   // Names may have to be gathered, which a script that reads ids does not need.
   if (!options.json &&
@@ -172,6 +185,16 @@ void declare_commands(CLI::App& app, Json& request) {
                           "Make the operator's secret, and print the line for tidemesh.toml"),
        "what", "The file to make, which belongs on no router")
       ->required();
+  const auto routers = [&](CLI::App* command, const char* help) {
+    return command->add_option_function<std::vector<std::string>>(
+        "routers", [&request](const auto& words) { request["routers"] = words; }, help);
+  };
+  routers(app.add_subcommand("enrol", "Sign routers' keys, and list those with an uplink as borders"),
+          "Their ids; the default is all that are new");
+  CLI::App* revoke = app.add_subcommand("revoke", "Shut routers out, by sending all others a new key");
+  routers(revoke, "Their ids or names")->required();
+  revoke->add_flag_callback(
+      "--force", [&] { request["force"] = true; }, "Even if some others are not enrolled");
   CLI::App* monitor = app.add_subcommand("monitor", "Print events as they happen");
   monitor
       ->add_option_function<std::vector<std::string>>(

@@ -116,12 +116,17 @@ void add_exits(const Json& line, std::vector<Row>& rows) {
   }
 }
 
+Row outcome_row(const Json& line) {
+  return {cell(line.at("name")), cell(line.at("id")), cell(line.at("result"))};
+}
+
 Row router_row(const Json& line) {
   std::string keys;
   for (const Json& key : line.at("keys")) keys += (keys.empty() ? "" : ",") + cell(key);
   std::string note = line.at("shares_id") ? "another router has this id" : "";
   if (line.at("state") == "up" && line.at("ready") != true)
     note = line.at("ready").is_null() ? "did not answer" : "catching up";
+  if (note.empty() && !line.value("public_key", Json()).is_null()) note = "not enrolled";
   const bool up = line.at("state") == "up";
   if (!up && line.at("since").is_null() && !line.at("last_seen").is_null())
     note = "was in reach at " + cell(line.at("last_seen"));
@@ -288,6 +293,8 @@ std::string format_list(const std::string& command, const std::vector<Json>& lin
          "EXIT", "NOTE"},
         router_row}},
       {"trace", {{"HOP", "ROUTER", "COST", "WHAT IT DOES"}, hop_row}},
+      {"enrol", {{"NAME", "ID", "RESULT"}, outcome_row}},
+      {"revoke", {{"NAME", "ID", "RESULT"}, outcome_row}},
       {"bans", {{"PHONE", "NOTE"}, ban_row}},
       {"admissions", {{"PHONE", "ENDS IN"}, admission_row}},
       {"conflicts", {{"KIND", "ADDRESS", "WINNER", "LOSER", "SETTLED", "AGE"}, conflict_row}}};

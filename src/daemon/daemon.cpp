@@ -110,11 +110,13 @@ Daemon::Daemon(const Hold& hold, Config config)
 }
 
 void Daemon::make_router(Buffer leases) {
-  router_.emplace(config_.settings, static_cast<Host&>(*this), boot(std::move(leases)), os::now());
+  keys_.start(identity_.hardware());
+  router_.emplace(keys_.settings(), static_cast<Host&>(*this), boot(std::move(leases)), os::now());
   hardware_ = identity_.hardware();
   commands_.emplace(config_, hold_, *router_, loop_, disk_,
                     [this](Mac phone, bool banned) { enforce_ban(phone, banned); });
   garden_.emplace(kernel_, router_->admin(os::now()));
+  router_->admin(os::now()).installation.public_key = [this] { return keys_.public_key(); };
   router_->admin(os::now()).installation.access_up = [this] { return access_up_ == true; };
   router_->admin(os::now()).installation.uplink_kbps = [this] {
     return std::pair(rate_in_.kbps(), rate_out_.kbps());
@@ -231,6 +233,9 @@ Time Daemon::poll() {
   }
   due = std::min(due, access_points_.poll(now));
   updater_->poll(now);
+  const admin::Admin& admin = std::as_const(*router_).admin();
+  if (keys_.poll(now, admin.records, admin.replicator.copying()))
+    router_->reconfigure(os::now(), keys_.settings());
   due = std::min(due, router_->poll(os::now()));
   updater_->start_job();
   garden_->poll();
@@ -342,7 +347,7 @@ void Daemon::reload() {
 void Daemon::take_config(Config fresh) {
   fresh.settings.name = config_.settings.name;  // the host may have been renamed
   config_ = std::move(fresh);
-  router_->reconfigure(os::now(), config_.settings);
+  router_->reconfigure(os::now(), keys_.settings());
   apply_config();
   update_hostapd();
   access_points_.forget_others();

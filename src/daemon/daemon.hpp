@@ -2,6 +2,7 @@
 
 #include "daemon/control.hpp"
 #include "daemon/identity.hpp"
+#include "daemon/key_ring.hpp"
 #include "daemon/seqno_file.hpp"
 #include "daemon/supervisor.hpp"
 #include "linux/access_points.hpp"
@@ -76,6 +77,7 @@ class Daemon final : Host, os::Interfaces::Listener {
   os::Disk disk_{loop_};
   Identity identity_;
   SeqnoFile seqnos_{disk_, config_.state_dir + "/seqnos"};
+  KeyRing keys_{disk_, config_.state_dir, config_.settings};
   std::optional<Control> control_;
 
   os::Kernel kernel_;

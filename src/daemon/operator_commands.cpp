@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "commands/confirmation.hpp"
+#include "commands/signed_orders.hpp"
 #include "upgrade/switch_order.hpp"
 
 namespace tidemesh::shell {
@@ -10,6 +11,8 @@ namespace {
 
 // With its links, a router takes several lines.
 constexpr size_t kPageRouters = 16;
+// A neighbour could pretend for ever to have more records.
+constexpr Duration kLongestCatchUp = 8s;
 
 Mac mac_in(const Json& request) {
   const std::string what = request.value("what", "");
@@ -110,6 +113,9 @@ void OperatorCommands::add_to_status(Json& status) {
         return entry.anchor && entry.upstream.best() == Upstream::working;
       });
   if (state.border.turned_away()) status["faults"].push_back(too_many_borders());
+  for (const std::string& fault :
+       membership_faults(state.records, state.installation.public_key(), state.installation.has_uplink))
+    status["faults"].push_back(fault);
   const HoldWatch::State hold = hold_.look(os::now());
   status["held"] = hold.held;
   status["switch_on_trial"] = hold.on_trial;
@@ -136,16 +142,41 @@ std::optional<Reply> OperatorCommands::on_request(const std::string& command, co
   if (command == "switch") return switch_all(request);
   if (command == "bans") return Reply{list_bans()};
   if (command == "ban") return ban(request);
-  if (command != "unban") return admissions_.on_request(command, request);
-  bans_.lift(mac_in(request));
+  if (command == "unban") return give_order(request, {}, [&] { bans_.lift(mac_in(request)); });
+  if (command == "records") return records_once_caught_up(request);
+  if (command == "signed") return take_signed_order(request);
+  return admissions_.on_request(command, request);
+}
+
+Reply OperatorCommands::give_order(const Json& request, Json answer, const std::function<void()>& give) {
+  if (wants_drafts(request, config_.settings)) {
+    answer["drafts"] = drafts_of(admin().records, give);
+    return {one_object(answer)};
+  }
+  give();
+  return once_saved(answer.empty() ? once(std::string(kEnd)) : one_object(answer));
+}
+
+Reply OperatorCommands::records_once_caught_up(const Json& request) {
+  wants_drafts(request, config_.settings);
+  return when(
+      [this, latest = os::now() + kLongestCatchUp] {
+        return !admin().replicator.catching_up() || os::now() > latest;
+      },
+      [this] { return list_records(admin().records); });
+}
+
+Reply OperatorCommands::take_signed_order(const Json& request) {
+  take_signed(admin().records, request);
+  bans_.poll();
+  if (request.value("more", false)) return {once(std::string(kEnd))};
   return once_saved(once(std::string(kEnd)));
 }
 
 Reply OperatorCommands::ban(const Json& request) {
   const Mac phone = mac_in(request);
-  const bool already = banned(phone);
-  bans_.ban(phone, request.value("note", ""));
-  return once_saved(already ? one_object({{"already", true}}) : once(std::string(kEnd)));
+  return give_order(request, banned(phone) ? Json{{"already", true}} : Json(),
+                    [&] { bans_.ban(phone, request.value("note", "")); });
 }
 
 Reply OperatorCommands::surveyed(bool links, std::function<Answer()> make) {

@@ -48,6 +48,10 @@ class OperatorCommands {
   Answer topology();
   Reply trace(const std::string& what);
   TraceLines lines_of(const admin::Trace& trace, Mac phone);
+  // Or only drafts it, if the operator must sign.
+  Reply give_order(const Json& request, Json answer, const std::function<void()>& give);
+  Reply records_once_caught_up(const Json& request);
+  Reply take_signed_order(const Json& request);
   Reply ban(const Json& request);
   Answer list_bans() const;
   Reply history(const Json& request);

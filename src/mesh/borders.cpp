@@ -25,6 +25,7 @@ std::vector<Borders::Entry> Borders::list() const {
   std::vector<Entry> entries;
   std::pair<Time, Time> latest;
   for (const auto& [id, known] : standings_.known()) {
+    if (id != context_.id && !context_.may_be_border(id.hardware())) continue;
     const std::pair recency(known.lost.value_or(kNever), known.heard);
     if (!entries.empty() && entries.back().exit == id.hardware()) {
       if (recency < latest) continue;
@@ -56,7 +57,8 @@ void Borders::poll() {
     standings_.forget_the_long_lost();
   }
   bool changed = false;
-  if (standings_.take_change()) {
+  if (standings_.take_change() ||
+      (due && std::exchange(listed_, context_.listed_borders) != context_.listed_borders)) {
     const std::vector<Entry> before = std::exchange(entries_, list());
     changed = before != entries_;
   } else if (!due) {

@@ -47,6 +47,7 @@ class Borders {
   std::vector<Entry> entries_;
   std::array<std::optional<ExitId>, 2> best_;  // IPv6, then IPv4
   std::vector<std::function<void()>> watchers_;
+  std::optional<std::set<uint32_t>> listed_;  // as at the last review
   Time review_at_;
 };
 

@@ -9,7 +9,16 @@
 namespace tidemesh::records {
 
 // A kind that is not listed is kept and passed on like the others. Catch-up sends the lower kinds first.
-enum class Kind : uint8_t { switch_terms = 1, switch_order, ban, admission = 128 };
+enum class Kind : uint8_t {
+  switch_terms = 1,
+  switch_order,
+  ban,
+  border,
+  member,
+  sealed_key,
+  key_change,
+  admission = 128
+};
 
 struct Name {
   Kind kind{};
@@ -32,7 +41,7 @@ struct Record {
   // Makes this a span: its subject's numbers from this one to its own are void for good.
   std::optional<uint32_t> void_from;
   std::string value;
-  std::string signature;  // kept and passed on; nothing checks it
+  std::string signature;  // the operator's
   bool own = false;       // this daemon chose its end; not a part of the record for any other
 
   bool expires() const { return ends != 0; }

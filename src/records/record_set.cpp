@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "core/sealed.hpp"
+#include "records/signing.hpp"
 
 namespace tidemesh::records {
 namespace {
@@ -23,6 +26,11 @@ RecordSet::Share share_of(const Record& record) {
       return RecordSet::switches;
     case Kind::ban:
       return RecordSet::bans;
+    case Kind::border:
+    case Kind::member:
+    case Kind::sealed_key:
+    case Kind::key_change:
+      return RecordSet::members;
     case Kind::admission:
       return RecordSet::admissions;
   }
@@ -40,13 +48,16 @@ auto rank(const Record& record) {
   return std::tie(record.version, record.ends, record.value, record.signature);
 }
 
+bool beats(const Record& record, const std::optional<Record>& old) {
+  if (!old) return true;
+  if (!record.void_from) return !old->void_from && rank(record) > rank(*old);
+  return !old->void_from || old->name < record.name || rank(record) > rank(*old);
+}
+
 // A CRC is linear, so the changes of two records could cancel if it were not mixed.
 uint32_t fingerprint(Record record) {
   record.own = false;
-  Writer out;
-  Preceding none;
-  pack(out, none, record);
-  return mix(mix(record.name.subject) + checksum(out.bytes()));
+  return mix(mix(record.name.subject) + checksum(pack_alone(record)));
 }
 
 }  // namespace
@@ -94,7 +105,32 @@ void RecordSet::post(const Name& name, std::string value) {
   merge({.name = name, .version = next_version(), .value = std::move(value)});
 }
 
+std::vector<Record> RecordSet::draft(const std::function<void()>& give_order) try {
+  drafts_.emplace();
+  give_order();
+  return std::exchange(drafts_, std::nullopt).value();
+} catch (...) {
+  drafts_.reset();
+  throw;
+}
+
+bool RecordSet::is_news(const Record& record) const { return beats(record, find(record.first_name())); }
+
+// A signature is slow to check, and each neighbour sends the same record.
+bool RecordSet::hear(const Record& record) {
+  const std::optional<PublicKey>& signer = context_.settings.operator_key;
+  if (signer && needs_signature(record) && is_news(record) && !signed_by(*signer, record)) {
+    context_.problem("records.unsigned", "ignoring an order that the operator has not signed");
+    return false;
+  }
+  return merge(record);
+}
+
 bool RecordSet::merge(const Record& record) {
+  if (drafts_) {
+    drafts_->push_back(record);
+    return true;
+  }
   if (!well_formed(record) || (record.expires() && record.ends <= horizon_)) return false;
   return record.void_from ? take_span(record) : take(record);
 }
@@ -104,20 +140,21 @@ bool RecordSet::merge(Bytes packed) {
   while (const Record* next = in.next()) {
     Record record = *next;
     record.own = false;
-    merge(record);
+    hear(record);
   }
   return in.ok();
 }
 
 bool RecordSet::take(const Record& record) {
   const std::optional<Record> old = find(record.name);
-  if (old && (old->void_from || rank(record) <= rank(*old))) return false;
+  if (!beats(record, old)) return false;
   const Share share = share_of(record);
   Amount others = used_[share];
   if (old && share_of(*old) == share) others = {others.records - 1, others.bytes - bytes_of(*old)};
   if (share != withdrawn &&
       (others.records >= kMost[share].records || others.bytes + bytes_of(record) > kMost[share].bytes)) {
-    constexpr std::array kNames{"", "switches", "bans", "admissions", "records of a later release"};
+    constexpr std::array kNames{"",           "switches",         "bans",
+                                "admissions", "enrolled routers", "records of a later release"};
     context_.problem("records.full", fmt::format("this router has no room for more {}", kNames[share]));
     return false;
   }
@@ -127,8 +164,7 @@ bool RecordSet::take(const Record& record) {
 
 // Spans that touch become one, so however many names are void, they take no more room.
 bool RecordSet::take_span(Record span) {
-  const std::optional<Record> old = find(span.first_name());
-  if (old && old->void_from && old->name >= span.name && rank(*old) >= rank(span)) return false;
+  if (!is_news(span)) return false;
   const Record given = span;
   const uint32_t first = given.first_name().number;
   std::vector<Record> replaced;
@@ -166,7 +202,8 @@ bool RecordSet::keep(Record record, bool replaces) {
     }
     remove(oldest);
   }
-  highest_version_ = std::max(highest_version_, record.version);
+  // Or any router could use up the versions of the operator's orders.
+  if (needs_signature(record)) highest_version_ = std::max(highest_version_, record.version);
   records_.put(record);
   account(record, 1);
   for (Watcher* watcher : watchers_) watcher->on_record(record);

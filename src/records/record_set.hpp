@@ -24,14 +24,18 @@ class RecordSet {
   };
 
   // Each share has its own bounds, so that no use of records can crowd out another.
-  enum Share : uint8_t { withdrawn, switches, bans, admissions, unknown, share_count };
+  enum Share : uint8_t { withdrawn, switches, bans, admissions, members, unknown, share_count };
   struct Amount {
     size_t records = 0;
     size_t bytes = 0;  // of values and signatures
   };
   // Past these a record is not taken, but for a withdrawn one, for which the oldest is forgotten.
-  static constexpr std::array<Amount, share_count> kMost{
-      {{16384, 1 << 20}, {2048, 128 << 10}, {8192, 1280 << 10}, {400'000, 1 << 20}, {8192, 512 << 10}}};
+  static constexpr std::array<Amount, share_count> kMost{{{16384, 1 << 20},
+                                                          {2048, 128 << 10},
+                                                          {8192, 1280 << 10},
+                                                          {400'000, 1 << 20},
+                                                          {16384, 2560 << 10},
+                                                          {8192, 512 << 10}}};
 
   // Two sets are compared slot by slot. Records that were made at about the same time end at about the same
   // time, so slots go by the end, and what a router has missed lies in few of them.
@@ -56,9 +60,14 @@ class RecordSet {
   uint32_t next_version() const { return highest_version_ + 1; }
   // A lasting record in place of any with that name. An empty value withdraws it.
   void post(const Name& name, std::string value);
-  // Says whether it was news.
+  // What `give_order` would post or merge. Nothing changes.
+  std::vector<Record> draft(const std::function<void()>& give_order);
+  // One of this router's own, or from its disk. Says whether it was news.
   bool merge(const Record& record);
-  // Another router's or a disk's. False if the bytes are malformed; the records before the fault are taken.
+  // The same for anyone else's, which may need the operator's signature.
+  bool hear(const Record& record);
+  bool is_news(const Record& record) const;
+  // Hears each. False if the bytes are malformed; the records before the fault are taken.
   bool merge(Bytes packed);
   // Forgets what has ended. It needs no timer, since nothing is lost if it is late.
   void poll();
@@ -89,6 +98,7 @@ class RecordSet {
   Context& context_;
   PackedRecords records_;
   std::vector<Watcher*> watchers_;
+  std::optional<std::vector<Record>> drafts_;
   std::optional<Time> epoch_;
   Second horizon_ = 0;  // what ends by then has been forgotten
   std::array<Amount, share_count> used_{};

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "commands/signed_orders.hpp"
 #include "upgrade/hold.hpp"
 
 namespace tidemesh::shell {
@@ -69,7 +70,8 @@ Reply order_switch(const Json& request, Router& router, Roster& roster,
                    std::function<os::Disk::Receipt()> save_notices) {
   const std::string label = request.value("what", "");
   check_label(label);
-  return Reply::later([&router, &roster, label, save_notices = std::move(save_notices),
+  const bool drafting = wants_drafts(request, std::as_const(router).admin().records.context().settings);
+  return Reply::later([&router, &roster, label, drafting, save_notices = std::move(save_notices),
                        force = request.value("force", false), asked = os::now(),
                        ordered = std::function<Answer()>()]() mutable -> Answer {
     if (ordered) return ordered();
@@ -79,13 +81,18 @@ Reply order_switch(const Json& request, Router& router, Roster& roster,
     const Census census = take_census(*roster.list(), status, label);
     if (const std::string error = objection(census, status, label, force); !error.empty())
       return once(line_of({{"error", error}}));
-    admin.switchover.order(admin::Staged{label, census.terms});
+    const auto give = [&] { admin.switchover.order(admin::Staged{label, census.terms}); };
+    Json answer{{"switching", census.ready}, {"left_behind", census.unready.size()}, {"down", census.down}};
+    if (drafting) {
+      answer["drafts"] = drafts_of(admin.records, give);
+      return one_object(answer);
+    }
+    give();
     // The daemon is about to stop, and then saves the label even on a full disk.
-    ordered = [census, saved = save_notices(),
+    ordered = [answer, saved = save_notices(),
                latest = os::now() + admin::Switchover::kDelay / 2]() -> Answer {
       if (!saved() && os::now() < latest) return nullptr;
-      return one_object(
-          {{"switching", census.ready}, {"left_behind", census.unready.size()}, {"down", census.down}});
+      return one_object(answer);
     };
     return nullptr;
   });

@@ -5,7 +5,9 @@
 #include "records/admissions.hpp"
 #include "records/bans.hpp"
 #include "records/expiring_file.hpp"
+#include "records/members.hpp"
 #include "records/notices_file.hpp"
+#include "records/signing.hpp"
 #include "store/log.hpp"
 #include "support/lone_set.hpp"
 
@@ -45,6 +47,12 @@ void run(Bytes input) {
     take_step(router, file, choice, in.take(in.u8()));
   }
   banned_phones(router.set);
+  listed_borders(router.set);
+  if (const std::optional<records::Record> record = records::unpack_alone(input)) {
+    member_in(*record);
+    find_sealed_key(router.set, record->name.subject);
+    unseal_key(*record, {});
+  }
 
   test::LoneSet restarted;
   const records::ExpiringFile loaded(restarted.set, file.whole());

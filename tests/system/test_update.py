@@ -188,7 +188,7 @@ def test_an_updated_router_still_switches_and_yields_to_a_package(net: Network, 
             by_hand.write(b"another build")
         for router in routers:
             assert tidemeshd(router, "--stage", "wider") == ""
-        first.ctl("switch", "wider")
+        first.ctl("switch", "wider", "--operator-key", str(desk.folder / "secret"))
         wait_for("the switch", lambda: all(WIDE in router.attempt(CTL, "status").stdout for router in routers))
     assert [program_of(router) for router in routers] == [UPDATED, "tidemeshd"]
 

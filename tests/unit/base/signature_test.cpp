@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/hpke.hpp"
+
 namespace tidemesh {
 namespace {
 
@@ -23,6 +25,35 @@ TEST(Signature, IsGoodOnlyForItsSignerPurposeAndMessage) {
   EXPECT_FALSE(verify(signer, "ab", Buffer{'c'}, signature));
   EXPECT_FALSE(verify(signer, "a", Buffer{'b', 'd'}, signature));
   EXPECT_FALSE(verify(signer, "a", message, Bytes(signature).first(63)));
+}
+
+Buffer bytes_of(std::string_view text) { return {text.begin(), text.end()}; }
+
+// RFC 9180 §A.2.1.
+TEST(Hpke, SealsAsTheRfcDoesAndOpensOnlyWhatIsIntact) {
+  const SecretKey fresh{*parse_key("f4ec9b33b792c372c1d2c2063507b684ef925b8c75a42dbcbf57d63ccd381600")};
+  const SecretKey own{*parse_key("8057991eef8f1f1af18f4a9491d16a1ce333f695d4db8e38da75975c4478e0fb")};
+  const Buffer info = bytes_of("Ode on a Grecian Urn");
+  const Buffer aad = bytes_of("Count-0");
+  const Buffer plain = bytes_of("Beauty is truth, truth beauty");
+  const Buffer sealed = hpke::seal(hpke::recipient_of(own), fresh, info, aad, plain).value();
+  EXPECT_EQ(to_hex(sealed),
+            "1afa08d3dec047a643885163f1180476fa7ddb54c6a8029ea33f95796bf2ac4a"
+            "1c5250d8034ec2b784ba2cfd69dbdb8af406cfe3ff938e131f0def8c8b60b4db21993c62ce81883d2dd1b51a28");
+  EXPECT_EQ(hpke::open(own, info, aad, sealed), plain);
+  EXPECT_FALSE(hpke::open(fresh, info, aad, sealed));
+  EXPECT_FALSE(hpke::open(own, info, {}, sealed));
+  for (size_t i = 0; i < sealed.size(); ++i) {
+    Buffer damaged = sealed;
+    damaged[i] ^= 0x80;
+    EXPECT_FALSE(hpke::open(own, info, aad, damaged)) << i;
+    EXPECT_FALSE(hpke::open(own, info, aad, Bytes(sealed).first(i))) << i;
+  }
+}
+
+TEST(Hpke, NothingIsSealedToAKeyThatAnyoneCouldOpen) {
+  for (const PublicKey& weak : {PublicKey{}, PublicKey{1}})
+    EXPECT_FALSE(hpke::seal(weak, kSecret, {}, {}, Buffer{1}));
 }
 
 TEST(Hex, OnlyPairsOfDigitsAreRead) {

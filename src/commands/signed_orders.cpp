@@ -1,0 +1,79 @@
+#include "commands/signed_orders.hpp"
+
+#include "records/members.hpp"
+#include "records/signing.hpp"
+
+namespace tidemesh::shell {
+
+using records::Kind;
+using records::Record;
+
+std::string hex_of(const Record& record) { return to_hex(pack_alone(record)); }
+
+Record record_in(const Json& hex) {
+  const std::optional<Record> record =
+      records::unpack_alone(parse_hex(hex.get<std::string>()).value_or(Buffer()));
+  if (!record) throw std::invalid_argument("that is not a record");
+  return *record;
+}
+
+bool wants_drafts(const Json& request, const Settings& settings) {
+  const std::optional<PublicKey> signer = parse_key(request.value("signer", ""));
+  if (signer == settings.operator_key) return signer.has_value();
+  if (!signer)
+    throw std::invalid_argument(
+        "this district's orders need the operator's signature; add --operator-key FILE");
+  throw std::invalid_argument(settings.operator_key ? "that is not the secret of this router's operator_key"
+                                                    : "this router has no operator_key in its configuration");
+}
+
+Json drafts_of(records::RecordSet& records, const std::function<void()>& give_order) {
+  Json drafts = Json::array();
+  for (const Record& record : records.draft(give_order)) drafts.push_back(hex_of(record));
+  return drafts;
+}
+
+Answer list_records(const records::RecordSet& records) {
+  const auto all = std::make_shared<const std::vector<Record>>(records.lasting());
+  return paged(all->size(), [all](size_t index) { return line_of({{"record", hex_of((*all)[index])}}); });
+}
+
+void take_signed(records::RecordSet& records, const Json& request) {
+  if (!wants_drafts(request, records.context().settings))
+    throw std::invalid_argument("the signer is missing");
+  for (const Json& hex : request.at("records")) {
+    const Record record = record_in(hex);
+    if (!needs_signature(record) || (!records.hear(record) && records.find(record.name) != record))
+      throw std::invalid_argument(
+          "a record was not taken: its signature is wrong, a later one has come, or there is no room");
+  }
+}
+
+std::vector<std::string> membership_faults(const records::RecordSet& records,
+                                           const std::optional<PublicKey>& own, bool has_uplink) {
+  const Context& context = records.context();
+  if (!context.listed_borders) return {};
+  std::vector<std::string> faults;
+  const uint32_t self = context.id.hardware();
+  const std::optional<records::Member> member = find_member(records, self);
+  if (member && member->revoked && member->key == own) {
+    faults.emplace_back("this router has been revoked");
+  } else if (!member || member->key != own) {
+    faults.push_back(fmt::format(
+        "this router is not enrolled, so it would miss a new key; run tidemeshctl enrol {:06x}", self));
+  } else if (has_uplink && !context.may_be_border(self)) {
+    faults.push_back(
+        fmt::format("this router is not on the list of borders; run tidemeshctl enrol {:06x}", self));
+  }
+  // As after revocations on both sides of a split, or one that was interrupted.
+  const std::optional<Record> change = records.find(records::kKeyChange);
+  for (const Record& record : records.all_of(Kind::member)) {
+    if (member_in(record).revoked &&
+        (!change || change->version < record.version || find_sealed_key(records, record.name.subject)))
+      faults.push_back(fmt::format("a revoked router has the district's key; run tidemeshctl revoke {:06x}",
+                                   record.name.subject));
+  }
+  return faults;
+}
+
+}  // namespace tidemesh::shell

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "commands/replies.hpp"
+#include "records/record_set.hpp"
+
+// The daemon's side of a signed order. It only drafts the records, and tidemeshctl signs them and hands them
+// in, so no router sees the secret.
+namespace tidemesh::shell {
+
+std::string hex_of(const records::Record& record);
+// Throws std::invalid_argument if it is none.
+records::Record record_in(const Json& hex);
+
+// Whether the request wants drafts. Throws std::invalid_argument unless it names this router's operator's
+// key, or neither has one.
+bool wants_drafts(const Json& request, const Settings& settings);
+Json drafts_of(records::RecordSet& records, const std::function<void()>& give_order);
+// All that `enrol` and `revoke` must know.
+Answer list_records(const records::RecordSet& records);
+// Throws std::invalid_argument at the first that is not taken.
+void take_signed(records::RecordSet& records, const Json& request);
+// What the operator has yet to do for this router.
+std::vector<std::string> membership_faults(const records::RecordSet& records,
+                                           const std::optional<PublicKey>& own, bool has_uplink);
+
+}  // namespace tidemesh::shell

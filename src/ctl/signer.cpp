@@ -1,0 +1,233 @@
+#include "ctl/signer.hpp"
+
+#include <fmt/ranges.h>
+
+#include "admin/terms.hpp"
+#include "commands/client.hpp"
+#include "commands/roster.hpp"
+#include "commands/signed_orders.hpp"
+#include "daemon/operator_key.hpp"
+#include "records/bans.hpp"
+#include "records/members.hpp"
+#include "records/signing.hpp"
+#include "records/values.hpp"
+
+namespace tidemesh::ctl {
+namespace {
+
+using records::Kind;
+using records::Member;
+using records::Record;
+using shell::short_id;
+using Members = std::map<uint32_t, Member>;
+
+// That many of the longest fit in a request.
+constexpr size_t kRecordsInRequest = 7;
+
+template <typename... Arguments>
+[[noreturn]] void refuse(fmt::format_string<Arguments...> text, Arguments&&... arguments) {
+  throw std::invalid_argument(fmt::format(text, std::forward<Arguments>(arguments)...));
+}
+
+// A router must not get the operator's signature on some other order.
+bool was_asked_for(const Record& draft, const std::string& command, const std::string& what) {
+  const Kind kind = draft.name.kind;
+  if (command == "ban")
+    return kind == Kind::ban && records::value_of<records::Ban>(draft).phone == parse_mac(what);
+  if (command == "unban") return kind == Kind::ban && draft.void_from == draft.name.number;
+  return !draft.void_from && (kind == Kind::switch_terms ||
+                              (kind == Kind::switch_order && (draft.withdrawn() || draft.value == what)));
+}
+
+// The time puts commands on the two sides of a split in order.
+uint32_t version_after(const std::vector<Record>& known) {
+  uint32_t version = std::chrono::floor<Seconds>(shell::wall_now()).time_since_epoch().count();
+  for (const Record& record : known) {
+    if (record.name.kind >= Kind::border && record.name.kind <= Kind::key_change)
+      version = std::max(version, record.version + 1);
+  }
+  return version;
+}
+
+uint32_t id_of(const Json& router) { return std::stoul(router.at("id").get<std::string>(), nullptr, 16); }
+
+std::string name_of(const Json& router) { return router.at(router.at("name").is_null() ? "id" : "name"); }
+
+Json outcome(uint32_t router, const std::string& name, const std::string& result) {
+  return {{"id", short_id(router)}, {"name", name}, {"result", result}};
+}
+
+// Empty if it may be enrolled. Only the operator's naming it replaces a key, since a thief can claim any id.
+std::string obstacle(const Json& router, const Member* old, const std::optional<PublicKey>& key, bool named) {
+  if (router.at("shares_id")) return "another router has this id";
+  if (!key)
+    return router.at("ready").is_null() ? "it did not answer" : "it has no operator_key, or cannot save";
+  if (old != nullptr && old->revoked && old->key == *key) return "it is revoked; empty its state_dir first";
+  return old != nullptr && !named ? "its key has changed; if you know why, enrol it by its id" : "";
+}
+
+uint32_t find_router(const std::string& word, const std::map<uint32_t, std::string>& names) {
+  std::vector<uint32_t> found;
+  for (const auto& [router, name] : names) {
+    if (short_id(router) == word) return router;
+    if (name == word) found.push_back(router);
+  }
+  if (found.empty()) refuse(R"(no router has the id or name "{}")", word);
+  if (found.size() > 1) refuse(R"({} routers are named "{}"; give the id)", found.size(), word);
+  return found.front();
+}
+
+}  // namespace
+
+Signer::Signer(std::string socket, const std::string& secret_path)
+    : socket_(std::move(socket)),
+      secret_(shell::read_operator_key(secret_path)),
+      key_(public_key_of(secret_)) {}
+
+std::vector<Json> Signer::ask(Json request) const {
+  request["signer"] = to_hex(key_);
+  std::vector<Json> lines;
+  shell::ask(shell::reach_daemon(socket_), request, [&](Json line) { lines.push_back(std::move(line)); });
+  return lines;
+}
+
+std::vector<Record> Signer::known_records() const {
+  std::vector<Record> known;
+  for (const Json& line : ask({{"command", "records"}})) known.push_back(shell::record_in(line.at("record")));
+  return known;
+}
+
+// In order of name, which puts each record after those that it depends on.
+void Signer::sign_and_send(std::vector<Record> records) const {
+  std::ranges::sort(records, {}, &Record::name);
+  Json batch = Json::array();
+  for (const Record& record : records) {
+    batch.push_back(shell::hex_of(signed_with(secret_, record)));
+    const bool last = &record == &records.back();
+    if (last || batch.size() == kRecordsInRequest)
+      ask({{"command", "signed"}, {"records", std::exchange(batch, Json::array())}, {"more", !last}});
+  }
+}
+
+std::vector<Json> Signer::order(const Json& request) const {
+  Json answer = ask(request).at(0);
+  std::vector<Record> drafts;
+  for (const Json& hex : answer.at("drafts")) {
+    if (!was_asked_for(drafts.emplace_back(shell::record_in(hex)), request.at("command"), request.at("what")))
+      throw std::runtime_error("the router drafted another order than this, so nothing was signed");
+  }
+  sign_and_send(std::move(drafts));
+  answer.erase("drafts");
+  return std::vector<Json>(answer.empty() ? 0 : 1, answer);
+}
+
+std::vector<Json> Signer::enrol(const std::vector<std::string>& ids) const {
+  const std::vector<Record> known = known_records();
+  const uint32_t version = version_after(known);
+  std::map<records::Name, Record> fresh;
+  std::vector<Json> lines;
+  Members members;
+  for (const Record& record : known) {
+    const Kind kind = record.name.kind;
+    if (kind == Kind::member) members[record.name.subject] = member_in(record);
+    // What is older than the operator's key would not be passed on any more.
+    if ((kind == Kind::ban || kind == Kind::border || kind == Kind::member) && !signed_by(key_, record))
+      ++fresh.emplace(record.name, record).first->second.version;
+  }
+  if (!fresh.empty())
+    lines.push_back({{"id", nullptr},
+                     {"name", nullptr},
+                     {"result", fmt::format("earlier records signed: {}", fresh.size())}});
+
+  if (members.empty() && !ids.empty()) refuse("the first enrol is for all routers, so give no ids");
+  std::set<std::string> unknown(ids.begin(), ids.end());
+  for (const Json& router : ask({{"command", "routers"}})) {
+    const uint32_t id = id_of(router);
+    const bool named = unknown.erase(short_id(id)) != 0;
+    const Member* old = members.contains(id) ? &members[id] : nullptr;
+    const Json& offered = router.at("public_key");
+    if (!named && (!ids.empty() || (old != nullptr && offered.is_null()))) continue;
+    std::optional<PublicKey> key = offered.is_null() ? std::nullopt : parse_key(offered.get<std::string>());
+    if (old != nullptr && router.at("enrolled") == true) key = old->key;
+    if (const std::string why = obstacle(router, old, key, named); !why.empty()) {
+      // The first enrolment puts the list of borders in force, and must not take one out of use.
+      const bool may_be_border = router.at("ready").is_null() || !router.at("uplink").is_null();
+      if (members.empty() && router.at("state") == "up" && may_be_border)
+        refuse("nothing was enrolled, since {} may be a border, and {}", name_of(router), why);
+      lines.emplace_back(outcome(id, name_of(router), "not enrolled: " + why))["left_out"] = true;
+      continue;
+    }
+    const bool border = !router.at("uplink").is_null();
+    fresh[{Kind::member, id}] =
+        records::member_record(id, {.key = key.value(), .name = name_of(router)}, version);
+    if (border || old != nullptr) fresh[{Kind::border, id}] = records::border_record(id, border, version);
+    lines.push_back(outcome(id, name_of(router), border ? "enrolled as a border" : "enrolled"));
+  }
+  if (!unknown.empty()) refuse(R"(no router has the id "{}")", *unknown.begin());
+  std::vector<Record> all;
+  std::ranges::transform(fresh, std::back_inserter(all), [](const auto& each) { return each.second; });
+  sign_and_send(std::move(all));
+  return lines;
+}
+
+std::vector<Json> Signer::revoke(const std::vector<std::string>& routers, bool force) const {
+  std::vector<Record> known = known_records();
+  std::erase_if(known, [&](const Record& record) { return !signed_by(key_, record); });
+  Members members;
+  std::map<uint32_t, std::string> names;
+  for (const Record& record : known) {
+    if (record.name.kind != Kind::member) continue;
+    members[record.name.subject] = member_in(record);
+    names[record.name.subject] = member_in(record).name;
+  }
+  if (members.empty())
+    refuse("no router is enrolled, so none could be sent a new key; run tidemeshctl enrol");
+
+  // A thief can spoil a survey, so --force does without.
+  std::map<uint32_t, std::string> stranded;
+  for (const Json& router : force ? std::vector<Json>() : ask({{"command", "routers"}})) {
+    const uint32_t id = id_of(router);
+    if (router.at("keys") == Json::array())
+      refuse("{} has authentication off, so a new key would shut nobody out", short_id(id));
+    if (!members.contains(id) || (!members[id].revoked && router.at("enrolled") == false))
+      stranded[id] = short_id(id);
+    names.try_emplace(id, name_of(router));
+  }
+
+  const records::DistrictKey fresh{version_after(known), shell::random_secret().bytes};
+  std::vector<Record> all{key_change_record(fresh)};
+  std::vector<Json> lines;
+  std::set<uint32_t> stolen;
+  for (const std::string& word : routers) stolen.insert(find_router(word, names));
+  for (const uint32_t id : stolen) {
+    Member& member = members.try_emplace(id, Member{.name = names[id]}).first->second;
+    member.revoked = true;
+    all.push_back(member_record(id, member, fresh.version));
+    all.push_back(records::border_record(id, false, fresh.version));
+    stranded.erase(id);
+    lines.push_back(outcome(id, member.name, "revoked"));
+  }
+  if (!stranded.empty()) {
+    refuse("routers that are not enrolled would be shut out too: {}, such as {}. Enrol them, or add --force",
+           stranded.size(), stranded.begin()->second);
+  }
+  std::erase_if(members, [](const auto& each) { return each.second.revoked; });
+  for (const auto& [id, member] : members) {
+    if (const std::optional<Record> sealed =
+            sealed_key_record(fresh, id, member.key, shell::random_secret())) {
+      all.push_back(*sealed);
+    } else {
+      lines.push_back(outcome(id, member.name, "shut out, since it was enrolled with no real key"));
+    }
+  }
+  const auto copies =
+      std::ranges::count(all, Kind::sealed_key, [](const Record& each) { return each.name.kind; });
+  sign_and_send(std::move(all));
+  lines.push_back({{"id", nullptr},
+                   {"name", nullptr},
+                   {"result", fmt::format("key {} is on its way to {} routers",
+                                          short_id(admin::fingerprint(fresh.key)), copies)}});
+  return lines;
+}
+
+}  // namespace tidemesh::ctl

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <set>
+
+#include "records/record_set.hpp"
+
+// The routers that the operator vouches for, and the district's key as it is sealed to each. A record's
+// subject is its router's lasting id.
+namespace tidemesh::records {
+
+struct Member {
+  PublicKey key{};
+  bool revoked = false;
+  std::string name;
+};
+
+Record member_record(uint32_t router, const Member& member, uint32_t version);
+Member member_in(const Record& record);
+std::optional<Member> find_member(const RecordSet& records, uint32_t router);
+
+Record border_record(uint32_t router, bool listed, uint32_t version);
+// Nothing until some router has been enrolled.
+std::optional<std::set<uint32_t>> listed_borders(const RecordSet& records);
+
+// A new key takes effect by this record, which is given after all the sealed ones and has their version.
+inline constexpr Name kKeyChange{Kind::key_change};
+struct DistrictKey {
+  uint32_t version = 0;
+  Key key{};
+};
+
+Record key_change_record(const DistrictKey& key);
+// Nothing if `to` is no real key. `fresh` must never be used again.
+std::optional<Record> sealed_key_record(const DistrictKey& key, uint32_t router, const PublicKey& to,
+                                        const SecretKey& fresh);
+// The router's copy of the latest key that has taken effect.
+std::optional<Record> find_sealed_key(const RecordSet& records, uint32_t router);
+std::optional<DistrictKey> unseal_key(const Record& sealed, const SecretKey& own);
+
+}  // namespace tidemesh::records
