@@ -88,14 +88,23 @@ INLINE int leave_district(__sk_buff* frame, const Packet& packet) {
   return come_in_by_hub(frame);
 }
 
+enum class Passage : __u32 { refused, usual, after_pause };
+
+VERIFIED_ONCE Passage let_flow_out(__u32 owner, __u32 fingerprint, Role role, bool guess) {
+  FlowSet* set = guess ? lookup<FlowSet>(&let_out_flows, &owner) : find_or_add(&let_out_flows, owner);
+  if (set == nullptr) return guess ? Passage::refused : Passage::usual;
+  const __u64 now = flow_clock();
+  const __u32 beat = FlowSet::beat_of(now);
+  const FlowSet::Entry* flow = set->find(beat, fingerprint);
+  const Passage passage = flow != nullptr && flow->idle(beat) > 1 ? Passage::after_pause : Passage::usual;
+  return set->let_out(now, fingerprint, role, guess) ? passage : Passage::refused;
+}
+
 // Segments stray to a wrong border only for a moment. If one comes again after a pause, this is its exit, and
 // it is in vain unless the kernel has its translation.
-INLINE void allow_reset(__sk_buff* frame, const Packet& packet, FlowSet& set, __u64 now, __u32 fingerprint) {
+INLINE void allow_reset(__sk_buff* frame, const Packet& packet, __u32 fingerprint) {
   if (fingerprint % kFlowKinds != (kFlowIsTcp | kFlowIsV4)) return;
-  if (!packet.wrapping.has(kExit) && tables.steering.wraps != 0) return;
-  const __u32 beat = FlowSet::beat_of(now);
-  const FlowSet::Entry* flow = set.find(beat, fingerprint);
-  if (flow != nullptr && flow->idle(beat) > 1) store(frame, ETH_ALEN, swapped(kMayReset));
+  if (packet.wrapping.has(kExit) || tables.steering.wraps == 0) store(frame, ETH_ALEN, swapped(kMayReset));
 }
 
 // Records the flow, so that its phone's next router can find it. False if the packet is a wrong guess.
@@ -104,11 +113,9 @@ INLINE bool may_let_out(__sk_buff* frame, const Packet& packet) {
   if (owner == 0) return true;
   const FlowOfPacket flow = flow_of(frame, packet, owner);
   const bool guess = packet.wrapping.has(Wrapping::kGuess);
-  FlowSet* set = guess ? lookup<FlowSet>(&let_out_flows, &owner) : find_or_add(&let_out_flows, owner);
-  if (set == nullptr) return !guess;
-  const __u64 now = flow_clock();
-  if (!guess) allow_reset(frame, packet, *set, now, flow.fingerprint);
-  return set->let_out(now, flow.fingerprint, flow.role, guess);
+  const Passage passage = let_flow_out(owner, flow.fingerprint, flow.role, guess);
+  if (!guess && passage == Passage::after_pause) allow_reset(frame, packet, flow.fingerprint);
+  return passage != Passage::refused;
 }
 
 // For a packet on its way to a phone. A provider's gateway or resolver answers even when the internet is

@@ -32,7 +32,7 @@ inline constexpr __u32 kFingerprints = 1 << 22;
 // The same at every router, so the arguments are in host byte order. `peer` is the last 32 bits of the far
 // address. `ports` has the phone's port, or a ping's identifier, above the far port. Only TCP goes by the far
 // end: a call tells its peer the public address that a third host saw (RFC 4787, REQ-1).
-inline __u32 fingerprint_of(bool v6, __u8 protocol, __u32 peer, __u32 ports) {
+__attribute__((always_inline)) inline __u32 fingerprint_of(bool v6, __u8 protocol, __u32 peer, __u32 ports) {
   const bool tcp = protocol == 6;
   const __u64 once = scattered(tcp ? __u64{peer} << 32 | ports : (ports & 0xffff0000) | protocol);
   const __u32 hash = scattered(once ^ once >> 32) >> 32;

@@ -48,7 +48,9 @@ INLINE Outcome leave_here(__sk_buff* frame, Packet& packet) {
   int verdict = kNoWay;
   if (tables.way_out == WayOut::open) {
     if (!unwrap(frame, packet)) return {drop(not_routable)};
+    packet.hide_from_verifier(frame);
     if (!may_let_out(frame, packet)) return {drop(wrong_guess)};
+    packet.hide_from_verifier(frame);
     if (named && is_for_router(packet) && !suits_router(frame, packet)) return {drop(management)};
     verdict = leave_district(frame, packet);
   }

@@ -9,16 +9,15 @@ namespace tidemesh::bpf {
 
 enum Medium : int { not_mesh, mesh_tunnel, mesh_ethernet };
 
-// Not inlined, so that the verifier walks the loop once.
-extern "C" __attribute__((noinline)) int medium_of(__u32 index) {
+VERIFIED_ONCE int medium_of(__u32 index) {
   for (__u32 i = 0; i < kMeshInterfaces && i < tables.mesh_count; ++i) {
     if (tables.mesh[i].index == index) return tables.mesh[i].ethernet != 0 ? mesh_ethernet : mesh_tunnel;
   }
   return not_mesh;
 }
 
-// The same goes for this one, which gives 0 if there is none.
-extern "C" __attribute__((noinline)) int mesh_bridge_with(__u64 mac) {
+// 0 if there is none.
+VERIFIED_ONCE int mesh_bridge_with(__u64 mac) {
   for (__u32 i = 0; i < kMeshInterfaces && i < tables.mesh_count && mac != 0; ++i) {
     if (tables.mesh[i].bridge_mac == mac) return tables.mesh[i].index;
   }

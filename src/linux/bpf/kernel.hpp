@@ -5,6 +5,10 @@
 // The kernel's helpers and libbpf's way to declare a map. libbpf's own header for these is not valid C++.
 #define SECTION(name) __attribute__((section(name), used))
 #define INLINE static inline __attribute__((always_inline))
+// The verifier walks such a function once, and knows nothing of its result. Inlined, its branches would
+// multiply with all those around it. It takes only numbers, since a frame would need a kernel built with BTF.
+// It must use each of them, or its callers leave that one unset.
+#define VERIFIED_ONCE extern "C" __attribute__((noinline))
 #define MAP(name, kind, flags, entries, Key, Value) \
   struct name##_map {                               \
     int (*type)[kind];                              \

@@ -9,7 +9,10 @@ using namespace tidemesh::bpf;
 // The state that all the programs share. libbpf finds no map that is inside a namespace.
 extern "C" {
 
-Tables tables;
+// Bare words, since the kernel refuses the type information for a C++ class, and VERIFIED_ONCE needs that of
+// the functions.
+__u64 table_words[sizeof(Tables) / sizeof(__u64)];
+static Tables& tables = reinterpret_cast<Tables&>(table_words);
 
 // The daemon fits it to the pool.
 MAP(hosts, BPF_MAP_TYPE_ARRAY, BPF_F_MMAPABLE, 1, __u32, HostGroup);

@@ -13,27 +13,34 @@ INLINE bool leaves_here(const Packet& packet) {
   return packet.wrapping.has(kExit) && packet.wrapping.router() == tables.outbound % kExit;
 }
 
-// For os::Prodder.
-INLINE void note_ends(__sk_buff* frame, const Packet& packet, __u32 owner, const FlowSet& set,
-                      const FlowSet::Entry* entry) {
+// For os::Prodder. Gives whether they were noted.
+VERIFIED_ONCE bool note_ends(__u32 owner, __u32 fingerprint, __u32 peer, __u32 ports) {
+  FlowSet* set = lookup<FlowSet>(&hosted_flows, &owner);
+  if (set == nullptr) return false;
+  const FlowSet::Entry* entry = set->find(FlowSet::beat_of(flow_clock()), fingerprint);
   AllTcpEnds* all = entry != nullptr ? find_or_add<AllTcpEnds>(&tcp_ends, owner) : nullptr;
-  if (all == nullptr) return;
-  const TcpEnds ends{swapped(packet.destination.words[3]), packet.ports(frame)};
-  __u64 index = entry - set.rows[0];
+  if (all == nullptr) return false;
+  __u64 index = entry - set->rows[0];
   asm volatile("" : "+r"(index));  // so that the verifier sees the very value checked that is used
-  if (index < sizeof *all / sizeof ends) all->of_entry[index] = ends;
+  if (index >= sizeof *all / sizeof(TcpEnds)) return false;
+  all->of_entry[index] = {peer, ports};
+  return true;
 }
 
-// With no room for a set, the flow is not recorded.
+// Gives a Course. With no room for a set, the flow is not recorded.
+VERIFIED_ONCE __u64 steer_flow(__u32 owner, __u32 fingerprint, Role role) {
+  FlowSet* set = find_or_add(&hosted_flows, owner);
+  const Course course = set != nullptr ? set->steer(flow_clock(), fingerprint, role, tables.steering)
+                                       : tables.no_flows.steer(0, fingerprint, Role::query, tables.steering);
+  return __builtin_bit_cast(__u64, course);
+}
+
 INLINE Course course_of(__sk_buff* frame, const Packet& packet, __u32 owner, __u32& fingerprint) {
   const FlowOfPacket flow = flow_of(frame, packet, owner);
   fingerprint = flow.fingerprint;
-  FlowSet* set = find_or_add(&hosted_flows, owner);
-  if (set == nullptr) return tables.no_flows.steer(0, fingerprint, Role::query, tables.steering);
-  const __u64 now = flow_clock();
-  const Course course = set->steer(now, fingerprint, flow.role, tables.steering);
+  const auto course = __builtin_bit_cast(Course, steer_flow(owner, fingerprint, flow.role));
   if (fingerprint % kFlowKinds == (kFlowIsTcp | kFlowIsV4) && packet.payload != 0)
-    note_ends(frame, packet, owner, *set, set->find(FlowSet::beat_of(now), fingerprint));
+    note_ends(owner, fingerprint, swapped(packet.destination.words[3]), packet.ports(frame));
   return course;
 }
 
@@ -51,6 +58,11 @@ INLINE bool is_hosted(__u32 owner) {
   return owner == tables.outbound || (host_entry(owner - tables.pool) & kLocal) != 0;
 }
 
+VERIFIED_ONCE __u32 exit_of_flow(__u32 owner, __u32 fingerprint) {
+  FlowSet* set = lookup<FlowSet>(&hosted_flows, &owner);
+  return set != nullptr ? set->exit_of(flow_clock(), fingerprint) : 0;
+}
+
 // Only the border that let a packet in can translate an error about it, and only the phone's router knows
 // which that was. So the error follows the route of the packet that it quotes, as far as that router.
 INLINE void steer_error(__sk_buff* frame, Packet& packet, Hop& hop) {
@@ -62,8 +74,7 @@ INLINE void steer_error(__sk_buff* frame, Packet& packet, Hop& hop) {
     packet.wrapping = {kExit | tables.outbound % kExit};
   } else if (is_hosted(owner)) {
     const __u32 fingerprint = fingerprint_of_answer(frame, quoted);
-    FlowSet* set = lookup<FlowSet>(&hosted_flows, &owner);
-    const __u32 exit = set != nullptr ? set->exit_of(flow_clock(), fingerprint) : 0;
+    const __u32 exit = exit_of_flow(owner, fingerprint);
     packet.wrapping = {exit != 0 ? exit : tables.steering.best[fingerprint & kFlowIsV4]};
   } else if (index_of(packet, packet.source) == kGateway) {
     packet.wrapping = {Wrapping::kFollowsQuote};

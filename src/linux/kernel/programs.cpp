@@ -63,8 +63,7 @@ void set_entry(const Fd& map, const void* key, std::optional<Value> value, const
   }
 }
 
-// libbpf warns at length when the kernel refuses the programs' type information, as it does for C++, although
-// nothing needs that. So its words are kept, and shown only if loading fails.
+// libbpf warns at length, so its words are kept, and shown only if loading fails.
 std::string& warnings() {
   static std::string text;
   return text;
