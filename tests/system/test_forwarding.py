@@ -11,6 +11,7 @@ import pytest
 
 from rig import GATEWAY, Capture, Network, Phone, Router, holds_for, wait_for
 from rig.packets import udp_packet
+from rig.providers import DNS_QUERY
 from rig.waiting import repeating
 
 POOL6 = "2001:db8::/46"
@@ -189,16 +190,22 @@ def test_an_uplink_is_used_only_while_its_upstream_answers(net: Network, mode: d
     east.configure(uplink="wan0")
     near = populate(net, [west, middle, east]).near
 
-    def leaves_by(router: Router, payload: bytes) -> bool:
-        near.send_udp(near.address, "203.0.113.9", payload)
-        return bool(views[router].received(payload))
+    def wait_for_exit(router: Router, port: int) -> None:
+        """A flow keeps its exit, so this polls with DNS questions, which keep none, and then begins a flow."""
+        def leaves() -> bool:
+            near.send_udp(near.address, "203.0.113.9", DNS_QUERY + b"question %d" % port, 53)
+            return bool(views[router].received(b"question %d" % port))
 
-    wait_for("the nearer uplink to be used", lambda: leaves_by(west, b"first"))
+        wait_for(f"the uplink of {router.name} to be used", leaves)
+        near.send_udp(near.address, "203.0.113.9", b"flow %d" % port, port)
+        views[router].wait_for(b"flow %d" % port)
+
+    wait_for_exit(west, port=5001)
     west.nft('table ip dead {\nchain in {\ntype filter hook forward priority 0\niifname "wan0" drop\n}\n}\n')
-    wait_for("the other uplink to be used", lambda: leaves_by(east, b"second"))
+    wait_for_exit(east, port=5002)
     assert west.ctl("status")["uplink"] is False
     west.nft("delete table ip dead")
-    wait_for("the first uplink to return", lambda: leaves_by(west, b"third"))
+    wait_for_exit(west, port=5003)
     west.run(f"ip route delete default via {SERVER}")
-    wait_for("the other uplink to be used again", lambda: leaves_by(east, b"fourth"))
+    wait_for_exit(east, port=5004)
     assert not views[middle].received(bytes([203, 0, 113, 9])), "a router's own default route carried phones"
