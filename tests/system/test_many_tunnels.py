@@ -12,9 +12,10 @@ def tunnel(net: Network, border: Router, lamp: Router, number: int) -> None:
     net.wire(border, f"eth{number}", lamp, f"eth{number}")
     for end, router in enumerate([border, lamp]):
         own, far = f"172.20.{number}.{end}", f"172.20.{number}.{1 - end}"
+        # The first end's tunnel speaks at once, which can make a neighbour entry at the second.
         router.run("ip -batch -", stdin=f"""address add {own}/31 dev eth{number}
             link set eth{number} address {macs[end]} mtu 1600
-            neighbour add {far} lladdr {macs[1 - end]} dev eth{number}
+            neighbour replace {far} lladdr {macs[1 - end]} dev eth{number}
             link add tunnel{number} up address {macs[end]} mtu 1500 type vxlan id {number + 1} \
                 local {own} remote {far} dstport 4789
             """)
