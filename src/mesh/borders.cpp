@@ -50,6 +50,19 @@ std::optional<ExitId> Borders::choose(bool v4) const {
   return best == nullptr ? std::nullopt : std::optional(best->exit);
 }
 
+// After a repair this router may advertise a border as much nearer than it is, which draws the connections of
+// all behind it. That matters only where distance decides.
+void Borders::correct_distances(bool v4) {
+  const std::optional<ExitId> exit = choose(v4);
+  if (!exit) return;
+  const Entry& chosen = *find(*exit);
+  const auto contends = [&](const Entry& entry) { return entry.anchor && entry.rank(v4) == chosen.rank(v4); };
+  if (std::ranges::count_if(entries_, contends) < 2) return;
+  for (const Entry& entry : entries_) {
+    if (contends(entry)) mesh_.disclose(entry.anchor.value(), mesh_.metric(chosen.anchor.value()));
+  }
+}
+
 void Borders::poll() {
   const bool due = context_.now >= review_at_;
   if (due) {
@@ -63,6 +76,9 @@ void Borders::poll() {
     changed = before != entries_;
   } else if (!due) {
     return;
+  }
+  if (due) {
+    for (const bool v4 : {false, true}) correct_distances(v4);
   }
   const std::array best{choose(false), choose(true)};
   if (std::exchange(best_, best) == best && !changed) return;

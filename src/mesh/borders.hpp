@@ -19,7 +19,7 @@ class Borders {
     bool operator==(const Entry&) const = default;
   };
 
-  Borders(Context& context, const Mesh& mesh, Standings& standings)
+  Borders(Context& context, Mesh& mesh, Standings& standings)
       : context_(context), mesh_(mesh), standings_(standings) {}
 
   // Where a new connection should leave: by state, then preference, then distance. With none, packets follow
@@ -40,9 +40,10 @@ class Borders {
  private:
   std::vector<Entry> list() const;
   std::optional<ExitId> choose(bool v4) const;
+  void correct_distances(bool v4);
 
   Context& context_;
-  const Mesh& mesh_;
+  Mesh& mesh_;
   Standings& standings_;
   std::vector<Entry> entries_;
   std::array<std::optional<ExitId>, 2> best_;  // IPv6, then IPv4

@@ -358,6 +358,7 @@ std::optional<Anchor> Mesh::theirs(NeighbourId neighbour, Anchor ours) const {
 std::optional<NeighbourId> Mesh::next_hop(Anchor anchor) const { return parts_->routes.next_hop(anchor); }
 
 uint32_t Mesh::metric(Anchor anchor) const { return parts_->routes.metric(anchor); }
+void Mesh::disclose(Anchor anchor, uint32_t rival) { parts_->routes.disclose(anchor, rival); }
 
 bool Mesh::has_trail(Anchor anchor) const { return parts_->routes.has_trail(anchor); }
 

@@ -102,6 +102,8 @@ class Mesh {
 
   std::optional<NeighbourId> next_hop(Anchor anchor) const;
   uint32_t metric(Anchor anchor) const;  // through the next hop, or 0 with none
+  // Has the anchor's true metrics restored, if this router wrongly advertises it as nearer than `rival`.
+  void disclose(Anchor anchor, uint32_t rival);
   // A retracted route leaves a trail: packets still go to its last next hop, toward where the router was.
   // That cannot loop, and takes them to where its phones have most likely gone.
   bool has_trail(Anchor anchor) const;

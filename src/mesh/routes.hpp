@@ -51,6 +51,8 @@ class Routes {
   void on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uint8_t depth, Pace pace,
                  bool voluntary);
   void on_wish(NeighbourId neighbour, Anchor anchor, Distance bound, Pace pace);
+  // Asks for a new seqno if this router advertises the anchor as nearer than `rival`, and than it is.
+  void disclose(Anchor anchor, uint32_t rival);
 
   // Drops the feasibility distance of an anchor that has long had no route. True if it has none now.
   bool expire(Anchor anchor);
@@ -78,6 +80,7 @@ class Routes {
  private:
   struct Route {
     Time since;         // it was gained, or retracted
+    Time renewed;       // it took its seqno
     Distance distance;  // the feasibility distance, or a retraction if there is none
     std::optional<NeighbourId> via;
     std::optional<NeighbourId> trail;  // the last next hop, while packets still go there
@@ -141,6 +144,7 @@ class Routes {
   void seek_shorter(Anchor anchor);
   bool loses_packets(NeighbourId neighbour) const;
   void disclose_losses();
+  void ask_for_true_metrics(Anchor anchor);
   std::optional<NeighbourId> detour(Anchor anchor, bool fit_or_not = false) const;
   std::optional<Pace> grant_pleas(Anchor anchor, Distance& distance);
   void help(Anchor anchor, Distance bound, Pace pace, Duration delay);

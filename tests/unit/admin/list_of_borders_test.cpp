@@ -110,6 +110,20 @@ TEST_F(ListOfBorders, ABorderThatKeepsRestartingIsListedOnceAsItsLatestRun) {
   EXPECT_LE(net_[9].standings.known().size(), 5);
 }
 
+TEST(ChoiceOfBorder, FollowsTheTrueDistancesSoonAfterARepair) {
+  // A street from 0 to 7, and a way round its first link by routers 8 to 12.
+  AdminNet net = town(13, 0);
+  for (size_t i = 1; i < net.size(); ++i) net.link(i == 8 ? 0 : i - 1, i, {});
+  net.link(1, 12, {});
+  net[0].standings.publish(working, 100);
+  net[7].standings.publish(working, 100);
+  net.run(5s);
+  ASSERT_EQ(net[3].borders.best(true), hardware_of(0));
+  net.cut(0, 1);
+  net.run(5s);
+  EXPECT_EQ(net[3].borders.best(true), hardware_of(7));
+}
+
 TEST(StandingOfABorder, CrossesSixtyLossyHopsInHalfASecond) {
   AdminNet net = town(61, 1);
   Duration worst{};
