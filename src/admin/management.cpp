@@ -1,6 +1,13 @@
 #include "admin/management.hpp"
 
 namespace tidemesh::admin {
+namespace {
+
+// The route to a restarted router's last run may stand this long. Packets that went back to it, while a
+// neighbour kept to the new run, could loop between the two.
+constexpr Duration kOldRunLingers = 1s;
+
+}  // namespace
 
 Ipv6 management_address(const Prefix& prefix, uint32_t hardware) {
   Writer address;
@@ -35,18 +42,17 @@ void Management::on_next_hop_changed(Anchor anchor) {
   const auto known = std::find_if(first, end, [&](const auto& each) { return each.second == anchor; });
   const bool routed = mesh_.next_hop(anchor).has_value();
   const bool came_or_went = routed != (known != end);
+  const bool was_last = known != end && std::next(known) == end;
   if (came_or_went) routed ? routed_.emplace_hint(end, hardware, anchor) : routed_.erase(known);
 
-  std::optional<Anchor> latest;
-  for (auto [each, last] = routed_.equal_range(hardware); each != last; ++each) {
-    if (mesh_.next_hop(each->second)) latest = each->second;
-  }
+  const std::optional<Anchor> latest = latest_of(hardware);
   Forwarding& forwarding = context_.host.forwarding();
-  if (came_or_went && latest) {
+  if (came_or_went && latest && (routed || !mesh_.last_hop(anchor))) {
     lost_.erase(hardware);
     forwarding.anchor_router(hardware, latest);
-  } else if (came_or_went) {
-    lost_[hardware] = anchor;
+  } else if (came_or_went && was_last) {
+    lost_.try_emplace(hardware, anchor);
+    if (latest) context_.after(falling_back_, kOldRunLingers, [this] { fall_back(); });
   }
 
   const std::optional<Prefix>& prefix = context_.settings.management;
@@ -54,6 +60,23 @@ void Management::on_next_hop_changed(Anchor anchor) {
   const Prefix address = Prefix::of(management_address(*prefix, hardware), 128);
   latest ? forwarding.route_prefix(address, speaker_.next_hop(mesh_.next_hop(*latest).value()))
          : forwarding.forget_prefix(address);
+}
+
+std::optional<Anchor> Management::latest_of(uint32_t hardware) const {
+  std::optional<Anchor> latest;
+  for (auto [each, last] = routed_.equal_range(hardware); each != last; ++each) {
+    if (mesh_.next_hop(each->second)) latest = each->second;
+  }
+  return latest;
+}
+
+// A run whose route has outlasted the wait is the living one, though it was heard of first.
+void Management::fall_back() {
+  std::erase_if(lost_, [&](const auto& lost) {
+    const std::optional<Anchor> latest = latest_of(lost.first);
+    if (latest) context_.host.forwarding().anchor_router(lost.first, latest);
+    return latest.has_value();
+  });
 }
 
 void Management::on_forgotten(Anchor anchor) {

@@ -25,6 +25,9 @@ class Management {
   void on_forgotten(Anchor anchor);
 
  private:
+  std::optional<Anchor> latest_of(uint32_t hardware) const;
+  void fall_back();
+
   Context& context_;
   const babel::Speaker& speaker_;
   const mesh::Mesh& mesh_;
@@ -33,6 +36,7 @@ class Management {
   std::multimap<uint32_t, Anchor> routed_;
   // Packets for a router with no route still follow its trail, since its daemon may only be restarting.
   std::map<uint32_t, Anchor> lost_;
+  Timer falling_back_;
 };
 
 }  // namespace tidemesh::admin
