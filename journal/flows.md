@@ -99,3 +99,24 @@ An overflow names no flows, so it now counts only on the old router's word, or w
 The first form of that rule also gave a waiting call to an overflow that arose later, and a simulated scenario caught it.
 
 Linux 6.1 refused the first build: clang had turned the row's number into a mask, for which that verifier's bound is one row too high. 7.3 loaded it.
+
+## The storm that the questions broke
+
+Every small run held. But in a full-size simulated `storm` (seed 5306) the cut runs through the crowd, which is then twelve hops from a border, behind one link. Each row is one run, and adds to the row above.
+
+| Change | `roam_reached` broken | Control, busiest link | Ordinary roams, p99 | Every roam, p99 |
+|---|---|---|---|---|
+| 0.4.0, without NAT | 0 | 13% | | 0.61 s |
+| Ask every border about each phone whose old router failed, or that sent a datagram | 14,473 | 60% | | |
+| Not about a lone datagram, and otherwise only the four nearest | 6,292 | 60% | 9.4 s | 11.0 s |
+| Two rounds a second, and no haste toward a border that has not answered | 1,164 | 27% | 3.9 s | 5.1 s |
+| No guesses in a split | 71 | 25% | 4.1 s | 4.6 s |
+| Three such inquiries for each router, and then one in 5 s | 1 | 19% | 727 ms | 1.35 s |
+| **None in a split** (chosen) | 0 | 15% | 41 ms | 1.14 s |
+| None ever | 0 | 13% | 45 ms | 0.83 s |
+
+Asking fewer borders gained less than expected, because a round was charged by its share of the borders: a sixth of them were asked six times as often. Counting routed messages by topic showed 900 answers a second on the one link.
+
+The wait matters as much as the bytes. A phone that is kept waiting tries again five times a second, and each try crossed the link once as a guess and once more when it was sent again.
+
+**The price** is that a quiet UDP flow is no longer looked for when its old router dies in a crowd or a split. Calls and TCP still are. The cure is for the border to speak first, since only it knows that there is anything to say. That is not built.

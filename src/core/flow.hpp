@@ -37,6 +37,7 @@ enum class FlowSide : uint8_t { hosted, let_out };
 struct ExitChoice {
   std::array<std::optional<ExitId>, 2> best;  // for a new connection: IPv6, then IPv4
   bool wraps = false;                         // or else every packet follows the default route
+  bool holds = false;                         // no guess is sent for an unsure packet
   bool operator==(const ExitChoice&) const = default;
 };
 

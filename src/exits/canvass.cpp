@@ -11,29 +11,58 @@ namespace {
 // A new connection must work within two seconds, even if a border is paused or has just died.
 constexpr Duration kLongestWait = 1s;
 constexpr size_t kAddressesInQuestion = 200;
+constexpr size_t kNearest = 4;
 
 }  // namespace
 
-void Canvass::open(Ipv4 address) {
+void Canvass::open(Ipv4 address, Scope scope) {
   const auto [entry, added] = inquiries_.try_emplace(address, Inquiry{round_ + 1, context_.now});
-  const bool lapsed = std::exchange(entry->second.until, context_.now + Waits::kPatience) <= context_.now;
+  Inquiry& inquiry = entry->second;
+  const bool lapsed = std::exchange(inquiry.until, context_.now + Waits::kPatience) <= context_.now;
+  const bool widened = scope > inquiry.scope;
+  if (widened) {
+    if (done_at(address) <= context_.now) inquiry.began = context_.now;
+    inquiry.scope = scope;
+    context_.count("exits.wide_inquiries");
+  }
   if (added) context_.count("exits.inquiries");
-  if (added || lapsed) plan();
+  if (added || lapsed || widened) plan();
 }
 
-bool Canvass::owes(const mesh::Borders::Entry& border, const Inquiry& inquiry) {
+void Canvass::find_nearest() {
+  std::vector<std::pair<uint32_t, ExitId>> ranked;
+  for (const mesh::Borders::Entry& border : borders_.all()) {
+    if (border.anchor)
+      ranked.emplace_back(border.exit == borders_.best(true) ? 0 : mesh_.metric(*border.anchor), border.exit);
+  }
+  std::ranges::sort(ranked);
+  ranked.resize(std::min(ranked.size(), kNearest));
+  nearest_.clear();
+  for (const auto& [metric, exit] : ranked) nearest_.push_back(exit);
+}
+
+bool Canvass::unheard(const mesh::Borders::Entry& border, const Inquiry& inquiry) {
   return border.anchor && std::ranges::count(inquiry.answered, border.exit) == 0;
+}
+
+bool Canvass::owes(const mesh::Borders::Entry& border, const Inquiry& inquiry) const {
+  return unheard(border, inquiry) &&
+         (inquiry.scope == Scope::all || std::ranges::count(nearest_, border.exit) > 0);
 }
 
 Time Canvass::done_at(Ipv4 address) const {
   const auto found = inquiries_.find(address);
   if (found == inquiries_.end()) return kNever;
-  return found->second.began + (all_answered(address) ? 0s : kLongestWait);
+  const bool owed =
+      std::ranges::any_of(borders_.all(), [&](const auto& border) { return owes(border, found->second); });
+  return found->second.began + (owed ? kLongestWait : 0s);
 }
 
 bool Canvass::all_answered(Ipv4 address) const {
-  const Inquiry& inquiry = inquiries_.at(address);
-  return std::ranges::none_of(borders_.all(), [&](const auto& border) { return owes(border, inquiry); });
+  const auto found = inquiries_.find(address);
+  return found != inquiries_.end() && std::ranges::none_of(borders_.all(), [&](const auto& border) {
+           return unheard(border, found->second);
+         });
 }
 
 Time Canvass::due(const mesh::Borders::Entry& border) const {
@@ -41,13 +70,16 @@ Time Canvass::due(const mesh::Borders::Entry& border) const {
   Time due = kNever;
   for (const auto& [address, inquiry] : inquiries_) {
     if (inquiry.until <= context_.now || !owes(border, inquiry)) continue;
-    if (asked == asked_.end() || asked->second.round < inquiry.first_round) return context_.now;
+    if (asked == asked_.end()) return context_.now;
+    // New phones must not cut short the wait for a border whose links are full.
+    if (asked->second.round < inquiry.first_round && asked->second.unanswered == 0) return context_.now;
     due = asked->second.repeat_at;
   }
   return due;
 }
 
 void Canvass::plan() {
+  find_nearest();
   Time first = kNever;
   for (const mesh::Borders::Entry& border : borders_.all()) first = std::min(first, due(border));
   if (first == kNever) return next_round_.cancel();
@@ -58,6 +90,7 @@ void Canvass::plan() {
 void Canvass::ask_round() {
   std::erase_if(asked_, [&](const auto& each) { return borders_.find(each.first) == nullptr; });
   ++round_;
+  rounds_.spend(context_.now, 1);
   for (const mesh::Borders::Entry& border : borders_.all()) {
     if (due(border) > context_.now) continue;
     AskBorder question{round_};
@@ -66,7 +99,6 @@ void Canvass::ask_round() {
           question.addresses.size() < kAddressesInQuestion)
         question.addresses.push_back(address);
     }
-    rounds_.spend(context_.now, 1.0 / static_cast<double>(borders_.all().size()));
     const Anchor anchor = border.anchor.value();
     if (anchor == kSelf) {
       for (const Ipv4 address : question.addresses)
@@ -94,6 +126,7 @@ void Canvass::on_message(RouterId from, const LetOut& answer) {
     for (ToldFlow& flow : flows) flow.exit = exit;
     on_answer_(phone.address, flows);
   }
+  plan();
 }
 
 }  // namespace tidemesh::exits

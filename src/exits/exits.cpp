@@ -5,6 +5,7 @@
 namespace tidemesh::exits {
 namespace {
 
+using Scope = Canvass::Scope;
 using State = Flow::State;
 
 constexpr size_t kMaxDeparted = 2048;
@@ -237,7 +238,7 @@ void Exits::review(Guest& guest, std::vector<ToldFlow> news) {
   due = std::min(due, place_unsure(guest, flows));
   place_in_overflow(guest, flows);
   due = std::min(due, guest.waits.judge(flows, outlook_, now));
-  if (hosted && std::ranges::any_of(flows, unplaced)) canvass_.open(guest.address);
+  if (hosted && std::ranges::any_of(flows, unplaced)) canvass_.open(guest.address, Scope::all);
 
   const bool wary = now < wary_until(guest);
   if (wary) due = std::min(due, wary_until(guest));
@@ -263,14 +264,26 @@ Time Exits::seek_flows(Guest& guest) {
     if (guest.reminders++ > kReminders) guest.old_router.reset();
   }
   const bool urgent = guest.reminders > 1 && !unsure_.of(guest.address).empty();
-  if (!guest.old_router || urgent) canvass_.open(guest.address);
+  if (!guest.old_router || urgent) {
+    // Only quiet UDP flows need this inquiry. For a crowd, or in a split, it would cost everyone the way out.
+    if (canvass_.done_at(guest.address) == kNever &&
+        (outlook_.divided() || !precautions_.try_spend(context_.now))) {
+      guest.complete = true;
+      return kNever;
+    }
+    canvass_.open(guest.address, Scope::nearest);
+  }
   const Time done = canvass_.done_at(guest.address);
   guest.complete = done <= context_.now;
   return guest.complete ? kNever : std::min(done, guest.old_router ? guest.remind_at : kNever);
 }
 
+bool Exits::may_have_unknown_flows(const Guest& guest) const {
+  return outlook_.divided() || !(guest.vouched || canvass_.all_answered(guest.address));
+}
+
 Time Exits::wary_until(const Guest& guest) const {
-  return !guest.newcomer && outlook_.divided() ? guest.arrived + kCallResumes : Time::min();
+  return !guest.newcomer && may_have_unknown_flows(guest) ? guest.arrived + kCallResumes : Time::min();
 }
 
 // The kernel would take such a flow for new as soon as the set was complete.
@@ -283,9 +296,7 @@ bool Exits::is_undecided(const Guest& guest, const std::vector<Flow>& flows) con
 // An overflow does not say which flows are in it, so it takes one that waits only once every border has
 // disowned it.
 void Exits::place_in_overflow(const Guest& guest, std::vector<Flow>& flows) const {
-  if (outlook_.divided() || canvass_.done_at(guest.address) == kNever ||
-      !canvass_.all_answered(guest.address))
-    return;
+  if (outlook_.divided() || !canvass_.all_answered(guest.address)) return;
   for (Flow& flow : flows) {
     const Flow* overflow = unplaced(flow) ? find(flows, flow.kind()) : nullptr;
     if (overflow != nullptr) flow.exit = overflow->exit;
@@ -303,11 +314,13 @@ Time Exits::place_unsure(const Guest& guest, std::vector<Flow>& flows) {
     const bool binds = outlook_.wraps() && outlook_.binds(flow.v4());
     if (!guest.complete && outlook_.wraps() && (binds || canvass_.done_at(guest.address) == kNever)) continue;
     const bool like_a_call = record.first < guest.arrived + kCallResumes && record.longest_pause < kCallPause;
-    if (binds && (flow.tcp() || like_a_call)) {
-      canvass_.open(guest.address);
+    // In a storm every phone that roams sends one, and questions about them all would fill the links.
+    const bool lone = !flow.tcp() && record.last == record.first;
+    if (binds && (flow.tcp() || (like_a_call && may_have_unknown_flows(guest)))) {
+      if (!lone) canvass_.open(guest.address, Scope::all);
       if (outlook_.divided() || !canvass_.all_answered(guest.address)) flow.state = State::waiting;
     }
-    if (flow.state == State::waiting && now < canvass_.done_at(guest.address)) {
+    if (flow.state == State::waiting && !lone && now < canvass_.done_at(guest.address)) {
       due = std::min(due, canvass_.done_at(guest.address));
       continue;
     }
@@ -350,7 +363,7 @@ Time Exits::place_strays(Guest& guest, std::vector<Flow>& flows) {
     guest.strays.push_back(flow.fingerprint);
   }
   if (guest.strays.empty()) return kNever;
-  canvass_.open(guest.address);
+  canvass_.open(guest.address, Scope::all);
   return canvass_.done_at(guest.address);
 }
 

@@ -90,6 +90,7 @@ class Exits {
   void release_unsure(const Guest& guest, const std::vector<Flow>& known, const std::vector<Flow>& placed);
   void place_in_overflow(const Guest& guest, std::vector<Flow>& flows) const;
   bool is_undecided(const Guest& guest, const std::vector<Flow>& flows) const;
+  bool may_have_unknown_flows(const Guest& guest) const;
   // Until then, a stream of datagrams may be a call from beyond a split.
   Time wary_until(const Guest& guest) const;
 
@@ -100,7 +101,8 @@ class Exits {
   Canvass canvass_;
   Ledger ledger_;
   Unsure unsure_;
-  std::map<Ipv4, Guest> guests_;  // those that are hosted, and kMaxDeparted more
+  std::map<Ipv4, Guest> guests_;     // those that are hosted, and kMaxDeparted more
+  TokenBucket precautions_{0.2, 3};  // inquiries about phones that have shown no doubtful flow
   size_t departed_ = 0;
   bool inheritance_swept_ = false;
   Timer sweeping_;

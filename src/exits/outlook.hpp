@@ -22,7 +22,8 @@ class Outlook {
   bool hear_of(ExitId exit);
 
   const mesh::Borders& borders() const { return borders_; }
-  ExitChoice choice() const { return {{borders_.best(false), borders_.best(true)}, wraps_}; }
+  // In a split nearly every guess is wrong, and they would fill the few links that are left.
+  ExitChoice choice() const { return {{borders_.best(false), borders_.best(true)}, wraps_, divided()}; }
   // False while a flow can have no exit but the one that the default route leads to.
   bool wraps() const { return wraps_; }
   // A flow of that family may be reset if it leaves by another exit than its own, or than that one.

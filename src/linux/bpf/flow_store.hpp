@@ -10,7 +10,8 @@ inline std::optional<ExitId> exit_of(__u32 code) {
   return code != 0 ? std::optional(code % kExit) : std::nullopt;
 }
 inline Steering steering_of(const ExitChoice& choice) {
-  return {{exit_code(choice.best[0]), exit_code(choice.best[1])}, choice.wraps ? 1U : 0U};
+  return {
+      {exit_code(choice.best[0]), exit_code(choice.best[1])}, choice.wraps ? 1U : 0U, choice.holds ? 1U : 0U};
 }
 
 // Turns the core's flows into FlowSets and back, for the daemon and the simulator. Each keeps the sets in its

@@ -13,6 +13,7 @@ inline constexpr __u32 kExit = 1 << 24;
 struct Steering {
   __u32 best[2];  // the exit for a new connection: IPv6, then IPv4
   __u32 wraps;    // 0 while there is no other exit to mistake for the right one
+  __u32 holds;    // an unsure packet goes only to the daemon
 };
 
 // What a packet shows of its connection.
@@ -105,7 +106,7 @@ struct FlowSet {
       Entry& rest = overflow[fingerprint % kFlowKinds];
       const bool overflowed = rest.counts(beat);
       const bool may_be_old = incomplete != 0 || ((fingerprint & kFlowIsTcp) != 0 && !overflowed);
-      if (wraps && may_be_old && role != Role::opening) return {Course::guess, best};
+      if (wraps && may_be_old && role != Role::opening) return {Course::guess, best * (1 - steering.holds)};
       place = room(beat, fingerprint, kOpenWays);
       if (place == nullptr) place = vacate(beat, fingerprint);
       if (overflowed && (role != Role::opening || (place == nullptr && rest.state == open))) {

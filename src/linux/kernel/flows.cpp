@@ -58,6 +58,7 @@ void KernelFlows::choose_exits(const ExitChoice& choice) {
   bpf::Steering& steering = programs_.tables().steering;
   for (const int family : {0, 1}) publish(steering.best[family], wanted.best[family]);
   publish(steering.wraps, wanted.wraps);
+  publish(steering.holds, wanted.holds);
 }
 
 // The programs remove no set, so the listing cannot lose its place.
