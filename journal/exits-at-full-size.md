@@ -22,8 +22,23 @@ The checks took the district to be whole. The 20 violations that were read all d
 
 **The lab** now waits until no router has become ready for a minute (`WarmUp.AdmitsNoResidentWhileRoutersAreStillBecomingReady`). The run has not been repeated.
 
-**The cause is open.** In a second start, on Linux 6.18, the BPF verifier had 97.5% of the samples from second 18 to 24, and no lock showed. If it took the whole start, that is about 5 s for each daemon.
-On Linux 7.3, with 24 daemons, it takes 0.21 s each, where 0.4.0's programs take 0.08. So the kernel of the tests hid it, [as it has before](bug-verifier-gives-up.md).
-Not tried: global functions for flows and wrapping, which are verified once in each program, and loading only the programs that a router uses.
+**The first cause was the BPF verifier.** On Linux 6.18 it had 97.5% of the samples from second 18 to 24. By eec83714 that kernel refused `hub_out`, so no router could start on it.
+Linux 7.3, on which the tests run, hid that, [as it has before](bug-verifier-gives-up.md). The flows' loops were inlined, and so were walked once for each path that led to them.
 
-**A wrong guess** was a lock that all namespaces share, [as last time](bug-district-never-starts-on-one-kernel.md). A first profile, with `ps` beside it on the full machine, did not end in 150 s. The second kept two cores for itself.
+Global functions are walked once. Two functions were meant to be such, and never had been: the kernel refused the object's type information, since clang 14 gives a C++ `class` no type, and without it every function is walked at every call.
+So `tables` is now declared as bare words. Each row adds to the one above. Cells are thousands of steps for `access_in`, `hub_out` and `mesh_in`, of a limit of 1,000.
+
+| | Linux 6.1 | 6.12 | 6.18 |
+|---|---|---|---|
+| Before | 380, 520, 129 | 442, 528, 312 | 896, **refused**, 742 |
+| Flows in functions of their own | 199, 304, 80 | 640, 712, 488 | |
+| Type information that the kernel accepts | 79, 104, 39 | 142, 195, 103 | |
+| The header hidden again around a border's flows | 58, 78, 28 | 101, 147, 62 | |
+| A function for ICMP errors' flows too | 58, 76, 28 | 101, 134, 62 | 120, 178, 81 |
+
+On 6.18 all programs now take 0.54 to 0.85 s to verify, against 4.0 to 4.5 (three runs each, in turns). That is still over twice 0.4.0's. In three turns of `bench/packet_cost.py`, a packet's cost moved by less than the runs differ.
+The kernel now keeps the type and line information, which `memory_mb` does not count. The test is `test_the_kernel_verifies_each_program_in_few_steps`, on 6.1.
+
+**Not kept.** A function for the open ports gained 1%. One for `index_of` gained a fifth on 6.12, but lost on 6.1's `hub_out`, and adds calls to every packet. Hiding the header at three more places lost on 6.12.
+
+**A second cause is open.** With that fix (9df546dc), no router of 1,200 was ready after 91 s in one start, or after 117 s in another. All were runnable, and the kernel had over 99% of their time.
