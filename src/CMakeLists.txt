@@ -20,10 +20,10 @@ add_custom_command(OUTPUT ${bpf_object} DEPENDS ${bpf_source} DEPFILE ${bpf_obje
   COMMAND ${BPF_COMPILER} -target ${bpf_target} -std=c++20 -O2 -g -fno-exceptions -Wall -Wextra
           -Wno-missing-field-initializers -I${CMAKE_CURRENT_SOURCE_DIR} -idirafter ${KERNEL_INCLUDE}
           -fdebug-prefix-map=${PROJECT_SOURCE_DIR}=. -MD -MF ${bpf_object}.d -c ${bpf_source} -o ${bpf_object})
-# Of that information only .BTF is needed. The rest is three quarters of the object, which stays in memory.
+# The object stays in memory, so DWARF goes. Without .BTF.ext no function would be VERIFIED_ONCE.
 find_program(BPF_STRIP NAMES llvm-strip llvm-strip-14 llvm-strip-19 REQUIRED)
 add_custom_command(OUTPUT ${bpf_object} APPEND
-  COMMAND ${BPF_STRIP} --strip-debug -R .BTF.ext -R .rel.BTF.ext --wildcard -N "LBB*" ${bpf_object})
+  COMMAND ${BPF_STRIP} --strip-debug --wildcard -N "LBB*" ${bpf_object})
 set_source_files_properties(linux/kernel/programs.cpp PROPERTIES
   OBJECT_DEPENDS ${bpf_object} COMPILE_DEFINITIONS TIDEMESH_BPF_OBJECT="${bpf_object}")
 
