@@ -22,7 +22,7 @@ The checks took the district to be whole. The 20 violations that were read all d
 
 **The lab** now waits until no router has become ready for a minute (`WarmUp.AdmitsNoResidentWhileRoutersAreStillBecomingReady`). The run has not been repeated.
 
-**The first cause was the BPF verifier.** On Linux 6.18 it had 97.5% of the samples from second 18 to 24. By eec83714 that kernel refused `hub_out`, so no router could start on it.
+**The cause was the BPF verifier.** On Linux 6.18 it had 97.5% of the samples from second 18 to 24. By eec83714 that kernel refused `hub_out`, so no router could start on it.
 Linux 7.3, on which the tests run, hid that, [as it has before](bug-verifier-gives-up.md). The flows' loops were inlined, and so were walked once for each path that led to them.
 
 Global functions are walked once. Two functions were meant to be such, and never had been: the kernel refused the object's type information, since clang 14 gives a C++ `class` no type, and without it every function is walked at every call.
@@ -41,4 +41,7 @@ The kernel now keeps the type and line information, which `memory_mb` does not c
 
 **Not kept.** A function for the open ports gained 1%. One for `index_of` gained a fifth on 6.12, but lost on 6.1's `hub_out`, and adds calls to every packet. Hiding the header at three more places lost on 6.12.
 
-**A second cause is open.** With that fix (9df546dc), no router of 1,200 was ready after 91 s in one start, or after 117 s in another. All were runnable, and the kernel had over 99% of their time.
+**Undone at once.** A change for size had just stripped `.BTF.ext`, which says which functions are global. No router was then ready after 117 s. The wrong guess was a shared lock, [as last time](bug-district-never-starts-on-one-kernel.md).
+The profile showed the verifier writing its log, which libbpf asks for only after a refusal. Keeping that section costs 136 kB, and its relocations as much again.
+
+At 380a2a51, all 1,200 routers were ready after 66 s on Linux 6.18, in one start.
