@@ -84,7 +84,7 @@ Scaled from 300 simulated routers, knowing 1,200 adds about 1 MB. Hash buckets a
 
 | Change | Program, kB |
 |---|---|
-| The embedded BPF object loses its DWARF, line tables and labels | 680 less |
+| The embedded BPF object loses its DWARF, line tables and labels | 680 less. About 270 [came back](exits-at-full-size.md) after the runs below, since Linux 6.18 needs `.BTF.ext`. |
 | `-Os` for all code that runs for no packet and no roam | about 510 less |
 
 On 20 routers, the largest fell from 10.2 to 9.3 MB in each of three pairs of runs. With 60,000 leases, on a very busy machine, it was 15.5, 16.1 and 15.8 MB before, and 17.4, 15.4 and 15.5 after.

@@ -120,3 +120,11 @@ Asking fewer borders gained less than expected, because a round was charged by i
 The wait matters as much as the bytes. A phone that is kept waiting tries again five times a second, and each try crossed the link once as a guess and once more when it was sent again.
 
 **The price** is that a quiet UDP flow is no longer looked for when its old router dies in a crowd or a split. Calls and TCP still are. The cure is for the border to speak first, since only it knows that there is anything to say. That is not built.
+
+With that rule, fresh full-size seeds with NAT held every promise in the simulator, in one run each:
+
+| Workload and seed | Every roam, p99 | Control, busiest link |
+|---|---|---|
+| `storm` 8811 | 99 ms | 12% |
+| `rush` 8812 | 26 ms | 8% |
+| `day` 8813 | 29 ms | 7.5% |
