@@ -136,3 +136,19 @@ The same reader ran twelve real daemons with two borders, on links of 2 Mbit/s.
 | 45 admissions and an `unadmit`, and then every daemon is killed | **12 were lost, and the ended one came back.** [Fixed](records.md); none is lost now. |
 | Both sides of a split change one admission | An `unadmit` lost to an earlier extension, and a day's admission to an earlier year's that had been ended. Both follow the rule, which the manual now states. |
 | No border with IPv6 is in reach | The portal's API answers only over IPv4. |
+
+## Tests and checks that changed after that reading
+
+Another reader (a model), who wrote none of them, read the diffs and ran nothing.
+
+| What went or changed | Verdict |
+|---|---|
+| `ipv6.deprecated` skips a loser that gets the same address again | The old one was wrong: it demanded that a current prefix be withdrawn. As strict for every renumbering. |
+| `call-begins-behind-a-restarting-router` has 9 routers, for 77 | As strict: three restarts must break the same check. The old one was not wrong, but is reported to hold on 20 seeds. It was not kept as a passing scenario. |
+| The model's exception for a crossed renewal; the audit's excuse for a refusal in a margin | Both excused too much. Stricter. |
+| `connection_kept` excuses a reset only after 30 s with no provider | The old one was wrong. Stricter, but **looser in one case:** an outage and a split that adjoin now add up to the 30 s. |
+| Two expected failures among slow routers try twelve seeds | **Looser:** one seed in twelve is enough, for a fixed one. The crowd, check and times are the same. |
+| The test of a dead uplink polls with DNS questions | Withdrawn: an old flow keeps its exit. As strict, and a new flow's first packet must then take that exit too. |
+| An updated router's `switch` is signed | Withdrawn. As strict, and the refusal of an unsigned one is tested. |
+| Three expected failures became `found-` scenarios, unchanged | Stricter: they must now hold. |
+| A tunnel's set-up replaces a neighbour entry; the store's fuzzer has another seed | As strict: no assertion changed. |
