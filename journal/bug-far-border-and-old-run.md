@@ -17,3 +17,12 @@ The first guess was that the check took a guess and its second sending for a loo
 A restarted border has two anchors for a moment. A router that lost its route to the new one went back to the old, whose route led to a neighbour that used the new. The old route then went too, and its trail kept the loop.
 
 Packets now follow the later run's trail. They go back only if it has none, or if the other run still has a route after a second, since a router may have heard of the two in the wrong order.
+
+## A rolling restart, again
+
+The sanitized build's explorer seed 335 restarts 16 routers in five seconds. It broke a promise on five of six runs with other dice, for two reasons.
+
+- **A reset.** A call began while restarts hid every border, so it left by the default route and had no exit. New flows now keep to the last best border for a few seconds. That alone ended the resets.
+- **A loop** remained in two of the six. The likely cause is that a restarting neighbour brought back the route to a border's old run, which then counted as the latest. A run that another continues is now ignored, and ten runs of ten held.
+
+clang and GCC draw slightly different scenarios from one explorer seed, which is why only one build met this.

@@ -40,7 +40,7 @@ void Management::on_next_hop_changed(Anchor anchor) {
   if (hardware == context_.id.hardware()) return;
   const auto [first, end] = routed_.equal_range(hardware);
   const auto known = std::find_if(first, end, [&](const auto& each) { return each.second == anchor; });
-  const bool routed = mesh_.next_hop(anchor).has_value();
+  const bool routed = mesh_.next_hop(anchor) && (known != end || !is_superseded(anchor));
   const bool came_or_went = routed != (known != end);
   const bool was_last = known != end && std::next(known) == end;
   if (came_or_went) routed ? routed_.emplace_hint(end, hardware, anchor) : routed_.erase(known);
@@ -60,6 +60,17 @@ void Management::on_next_hop_changed(Anchor anchor) {
   const Prefix address = Prefix::of(management_address(*prefix, hardware), 128);
   latest ? forwarding.route_prefix(address, speaker_.next_hop(mesh_.next_hop(*latest).value()))
          : forwarding.forget_prefix(address);
+}
+
+// A restarting neighbour can bring back the route to a run that a later one has carried on from.
+bool Management::is_superseded(Anchor anchor) const {
+  const RouterId id = mesh_.id_of(anchor);
+  const auto follows = [&](const auto& run) {
+    return run.second != anchor && mesh_.id_of(run.second).continues(id);
+  };
+  const auto [first, end] = routed_.equal_range(id.hardware());
+  const auto lost = lost_.find(id.hardware());
+  return std::any_of(first, end, follows) || (lost != lost_.end() && follows(*lost));
 }
 
 std::optional<Anchor> Management::latest_of(uint32_t hardware) const {

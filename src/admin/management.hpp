@@ -25,6 +25,7 @@ class Management {
   void on_forgotten(Anchor anchor);
 
  private:
+  bool is_superseded(Anchor anchor) const;
   std::optional<Anchor> latest_of(uint32_t hardware) const;
   void fall_back();
 

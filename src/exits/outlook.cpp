@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kRemembered = 24h;
 // By then a merge has brought every phone's location.
 constexpr Duration kMergeTime = 10s;
+constexpr Duration kRestartTime = 3s;
 
 }  // namespace
 
@@ -26,6 +27,7 @@ bool Outlook::update() {
   meet_routers();
   const Time now = context_.now;
   bool changed = false;
+  if (borders_.best(true)) last_best_ = borders_.best(true);
   for (const mesh::Borders::Entry& entry : borders_.all()) {
     if (!entry.anchor) continue;
     Known& known = known_[entry.exit];
@@ -45,6 +47,18 @@ bool Outlook::update() {
   const bool cut_off = !unmet_.empty() && 4 * unmet_.size() >= seats_;
   const bool wraps = known_.size() > 1 || cut_off || std::ranges::any_of(known_, lost);
   return std::exchange(wraps_, wraps) != wraps || changed;
+}
+
+ExitChoice Outlook::choice() const {
+  std::optional<ExitId> best = borders_.best(true);
+  // A restart can hide every border while kernels still forward. A flow that left by the default route then
+  // would not know its exit.
+  const auto last = last_best_ ? known_.find(*last_best_) : known_.end();
+  if (!best && known_.size() > 1 && last != known_.end() && last->second.lost != kNever &&
+      context_.now < last->second.lost + kRestartTime)
+    best = last_best_;
+  // In a split nearly every guess is wrong, and they would fill the few links that are left.
+  return {{borders_.best(false), best}, wraps_, divided()};
 }
 
 bool Outlook::hear_of(ExitId exit) {

@@ -22,8 +22,7 @@ class Outlook {
   bool hear_of(ExitId exit);
 
   const mesh::Borders& borders() const { return borders_; }
-  // In a split nearly every guess is wrong, and they would fill the few links that are left.
-  ExitChoice choice() const { return {{borders_.best(false), borders_.best(true)}, wraps_, divided()}; }
+  ExitChoice choice() const;
   // False while a flow can have no exit but the one that the default route leads to.
   bool wraps() const { return wraps_; }
   // A flow of that family may be reset if it leaves by another exit than its own, or than that one.
@@ -51,6 +50,7 @@ class Outlook {
   // Those that have not been in reach since this daemon started. Any of them may be a border.
   std::vector<uint32_t> unmet_;
   Time merged_until_ = Time::min();
+  std::optional<ExitId> last_best_;  // for IPv4
   bool wraps_ = false;
 };
 
