@@ -45,3 +45,15 @@ The kernel now keeps the type and line information, which `memory_mb` does not c
 The profile showed the verifier writing its log, which libbpf asks for only after a refusal. Keeping that section costs 136 kB, and its relocations as much again.
 
 At 380a2a51, all 1,200 routers were ready after 66 s on Linux 6.18, in one start.
+
+## Three later runs
+
+`rush` with NAT ran at 9d33cad2 on 1,200 daemons, on 32 cores under Linux 6.18. No promise broke, and every download resumed. 0.4.0 was not run beside it.
+
+| Seed | Run | Gap: p50, p99, worst, ms | Download stall, p99, ms | Memory: mean, largest, MB |
+|---|---|---|---|---|
+| 9101 | Valid | 13, 65, 605 | 569 | 13.0, 19.4 |
+| 9102 | Void: a daemon waited 570 ms | 13, 69, 431 | 697 | 13.0, 22.8 |
+| 9103 | Void: a daemon waited 624 ms | 14, 50, 435 | 632 | 12.9, 21.3 |
+
+The largest memory was about 14 MB before. Borders' sets of flows are the likely cause, but that is not traced.

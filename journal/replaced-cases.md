@@ -152,3 +152,8 @@ Another reader (a model), who wrote none of them, read the diffs and ran nothing
 | An updated router's `switch` is signed | Withdrawn. As strict, and the refusal of an unsigned one is tested. |
 | Three expected failures became `found-` scenarios, unchanged | Stricter: they must now hold. |
 | A tunnel's set-up replaces a neighbour entry; the store's fuzzer has another seed | As strict: no assertion changed. |
+
+## An idle connection behind a flooded uplink
+
+The flood case of `test_a_lasting_doubt_of_a_living_uplink_ends_no_idle_connection` timed out once. Its last segment had to cross the test's own overflowing queue. In 30 runs, six had not done so after 6 s, and all six arrived once the queue was removed.
+The test now removes the queue after it sends. A second reader (a model) found the old test wrong, and the new one as strict about ended connections. It no longer shows delivery during the flood; the case of lost checks still shows delivery during a doubt.

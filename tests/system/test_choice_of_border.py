@@ -166,4 +166,6 @@ def test_a_lasting_doubt_of_a_living_uplink_ends_no_idle_connection(
             holds_for("there is a way out", lambda: ways_out(district.lamp)[1] != "none", 35)
             far.settimeout(20)
             near.sendall(b"still here")
+            # The flooded queue could drop every copy of that segment by chance.
+            district.main.run("tc qdisc replace dev wan0 root pfifo")
             assert far.recv(16) == b"still here"
