@@ -37,8 +37,9 @@ Buffer udp_frame(Mac phone, Ipv4 from, uint16_t from_port, Ipv4 to, uint16_t to_
   const Writer ip = ipv4_header(from, to, kUdp, length);
   Writer udp;
   udp.u16(from_port).u16(to_port).u16(length);
-  const uint16_t sum = checksum({pseudo_header(from, to, kUdp, length), udp.bytes(), payload});
-  udp.u16(sum == 0 ? 0xffff : sum);
+  // A sum of zero goes as it is, which in IPv4 means "no checksum". udhcpc would drop RFC 768's 0xffff, and
+  // every repeat of an offer has the same sum.
+  udp.u16(checksum({pseudo_header(from, to, kUdp, length), udp.bytes(), payload}));
   return ethernet_header(phone, EtherType::ipv4).put(ip.bytes()).put(udp.bytes()).put(payload).take();
 }
 

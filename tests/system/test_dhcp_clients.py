@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import pytest
 
-from rig import GATEWAY, Network, Phone, Process, Router, wait_for
+from rig import GATEWAY, Capture, Network, Phone, Process, Router, wait_for
 
 RESOLVER = "192.0.2.53"
 PORTAL = "https://portal.example/api"
@@ -161,3 +161,22 @@ def test_the_loser_of_a_conflict_is_renumbered(net: Network, kind: type[Client])
     assert renumbered != disputed
     winner.phone.wait_to_ping(renumbered)
     assert [holder(router, disputed) for router in routers] == [winner.phone.mac] * 2
+
+
+def test_udhcpc_takes_an_offer_whose_checksum_comes_to_zero(net: Network) -> None:
+    """One offer in 65,535 does, and so does each repeat of it. Here the resolver's address makes up the sum."""
+    router, _ = net.line(2, dns=["198.18.0.0"])
+    net.start(router)
+    phone = net.phone("phone", router)
+    phone.lose("wlan0", 1)
+    capture = Capture(phone)
+    client = phone.spawn("udhcpc", "busybox udhcpc -i wlan0 -s /bin/true -t 0 -T 1 -fq")
+
+    def checksums_of_offers() -> list[bytes]:
+        return [frame.data[40:42] for frame in capture.received(bytes.fromhex("63825363 350102"))]
+
+    high, low = wait_for("an offer", checksums_of_offers)[0]
+    router.reload(dns=[f"198.18.{high}.{low}"])
+    wait_for("a sum of zero", lambda: checksums_of_offers()[-1].hex() in ["0000", "ffff"])
+    phone.lose("wlan0", 0)
+    client.wait_for_output("obtained")
