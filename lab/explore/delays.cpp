@@ -40,19 +40,26 @@ class Delayer : Stage {
     add({.t = t + 5ms, .verb = Verb::leave, .release = true, .phone = phone});
     add({.t = t + 10ms + brief(stall), .verb = Verb::join, .phone = phone, .to = beside(router)});
     add({.t = t + stall, .verb = Verb::resume, .routers = {router}});
-    if (random_.chance(0.5)) name_address(t + between(3s, 25s), any_router(), phone);
+    if (random_.chance(0.5)) {
+      const RouterIndex at = any_router();
+      name_address(t + between(3s, 25s), at, phone);
+    }
   }
 
   // Disks fail or hang for long enough that leases in their arcs fall due, while phones keep asking there.
   void stuck_saves(Duration t) {
-    const Routers routers = routers_around(scenario_, any_router(), 1 + random_.below(2));
+    const size_t size = 1 + random_.below(2);
+    const Routers routers = routers_around(scenario_, any_router(), size);
     const Duration length = random_.chance(0.4) ? between(100ms, 6s) : between(6s, 60s);
     set_disks(t, routers, pick(std::array{Disk::hung, Disk::hung, Disk::full}, random_));
     set_disks(t + length, routers, Disk::ok);
     for (uint64_t phones = 1 + random_.below(5); phones > 0; --phones) {
       const Duration when = t + brief(length);
       const PhoneIndex phone = newcomer(when, random_.chance(0.6) ? routers[0] : beside(routers[0]));
-      if (random_.chance(0.4)) roam(when + brief(8s), phone, any_router());
+      if (random_.chance(0.4)) {
+        const RouterIndex to = any_router();
+        roam(when + brief(8s), phone, to);
+      }
     }
   }
 
@@ -110,7 +117,10 @@ class Delayer : Stage {
     add({.t = back, .verb = Verb::start, .routers = side});
     for (const PhoneIndex phone : phones) {
       const Duration when = between(t + 2s, back);
-      if (random_.chance(0.5)) name_address(between(when, healed), any_router(), phone);
+      if (random_.chance(0.5)) {
+        const RouterIndex at = any_router();
+        name_address(between(when, healed), at, phone);
+      }
       if (random_.chance(0.5)) continue;
       roam(when, phone, any_router());
       add({.t = when + 1s, .verb = Verb::leave, .release = random_.chance(0.5), .phone = phone});
@@ -129,7 +139,10 @@ class Delayer : Stage {
     for (uint64_t phones = 2 + random_.below(14); phones > 0; --phones) {
       const Duration when = healed - brief(healed - t);
       const PhoneIndex phone = newcomer(when, any_router());
-      if (random_.chance(0.3)) roam(when + brief(10s), phone, any_router());
+      if (random_.chance(0.3)) {
+        const RouterIndex to = any_router();
+        roam(when + brief(10s), phone, to);
+      }
     }
   }
 };

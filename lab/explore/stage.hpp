@@ -7,7 +7,8 @@
 
 namespace tidemesh::lab {
 
-// The draws and small steps that stories are made of.
+// The draws and small steps that stories are made of. Only one argument of a call may draw, since compilers
+// evaluate arguments in different orders.
 class Stage {
  public:
   Stage(Scenario& scenario, Random& random) : scenario_(scenario), random_(random), map_(scenario) {}

@@ -93,7 +93,10 @@ class Storyteller : Stage {
       const Duration when = t + brief(1s);
       const RouterIndex at = any_router();
       const PhoneIndex phone = newcomer(when, at);
-      if (random_.chance(0.2)) roam(when + brief(100ms), phone, beside(at));
+      if (random_.chance(0.2)) {
+        const RouterIndex to = beside(at);
+        roam(when + brief(100ms), phone, to);
+      }
     }
   }
 
@@ -102,8 +105,10 @@ class Storyteller : Stage {
     const Routers gates = some_routers();
     const uint32_t room = Pool{scenario_.pool}.size() * 3 / 4;
     const Duration span = between(200ms, 4s);
-    for (uint64_t phones = std::min<uint64_t>(room, 30 + random_.below(170)); phones > 0; --phones)
-      newcomer(t + between(0s, span), pick(gates, random_));
+    for (uint64_t phones = std::min<uint64_t>(room, 30 + random_.below(170)); phones > 0; --phones) {
+      const RouterIndex gate = pick(gates, random_);
+      newcomer(t + between(0s, span), gate);
+    }
   }
 
   // A station brings another phone's address, by a static setting or a stale lease, often just after a fault
@@ -123,7 +128,10 @@ class Storyteller : Stage {
     const PhoneIndex station = newcomer(t, any_router());
     scenario_.steps.back().address_of = victim;
     scenario_.steps.back().by = random_.chance(0.5) ? By::fixed : By::reboot;
-    if (random_.chance(0.3)) roam(t + brief(10s), station, any_router());
+    if (random_.chance(0.3)) {
+      const RouterIndex to = any_router();
+      roam(t + brief(10s), station, to);
+    }
     if (random_.chance(0.3)) add({.t = t + between(1s, 15s), .verb = Verb::leave, .phone = station});
     if (leaves) add({.t = t + between(1s, 15s), .verb = Verb::join, .phone = victim, .to = any_router()});
   }
@@ -163,16 +171,23 @@ class Storyteller : Stage {
          .silent = random_.chance(0.5),
          .release = random_.chance(0.4),
          .phone = phone});
-    if (random_.chance(0.5)) newcomer(t + brief(20s), any_router());
+    if (random_.chance(0.5)) {
+      const RouterIndex at = any_router();
+      newcomer(t + brief(20s), at);
+    }
     add({.t = t + brief(30s), .verb = Verb::join, .phone = phone, .to = any_router()});
   }
 
   void clone(Duration t) {
     PhoneIndex original = any_phone(t);
     if (scenario_.phones[original].mac_of != kNone) original = scenario_.phones[original].mac_of;
-    const PhoneIndex copy = newcomer(t + brief(3s), any_router());
+    const RouterIndex at = any_router();
+    const PhoneIndex copy = newcomer(t + brief(3s), at);
     scenario_.phones[copy].mac_of = original;
-    if (random_.chance(0.4)) roam(t + between(3s, 10s), copy, any_router());
+    if (random_.chance(0.4)) {
+      const RouterIndex to = any_router();
+      roam(t + between(3s, 10s), copy, to);
+    }
     if (random_.chance(0.6))
       add({.t = t + between(3s, 20s),
            .verb = Verb::leave,
@@ -219,10 +234,14 @@ class Storyteller : Stage {
     part(t, border);
     const Duration length = random_.chance(0.3) ? brief(3s) : between(2s, 25s);
     const auto either = [&] { return random_.chance(0.5) ? pick(side, random_) : any_router(); };
-    for (uint64_t joins = random_.below(12); joins > 0; --joins) newcomer(t + brief(length), either());
+    for (uint64_t joins = random_.below(12); joins > 0; --joins) {
+      const RouterIndex at = either();
+      newcomer(t + brief(length), at);
+    }
     for (uint64_t crossings = random_.below(4); crossings > 0; --crossings) {
       const Duration when = t + between(0s, length + 1s);
-      roam(when, any_phone(when), either());
+      const RouterIndex to = either();
+      roam(when, any_phone(when), to);
     }
     if (random_.chance(0.15)) {
       add({.t = t + length / 8, .verb = Verb::kill, .routers = side});
@@ -237,7 +256,8 @@ class Storyteller : Stage {
   // the merge.
   void shuttle(Duration t) {
     const size_t all = scenario_.routers.size();
-    const Routers side = routers_around(scenario_, any_router(), 1 + random_.below(all - 1));
+    const size_t size = 1 + random_.below(all - 1);
+    const Routers side = routers_around(scenario_, any_router(), size);
     const std::vector<LinkIndex> border = border_of(scenario_, side);
     if (border.empty()) return;
     const Duration length = between(2s, 20s);
@@ -283,8 +303,14 @@ class Storyteller : Stage {
     const PhoneIndex phone = newcomer(t, router);
     const Duration death = t + 5ms + brief(200ms);
     take_down(death, {router});
-    if (random_.chance(0.6)) roam(death + brief(3s), phone, beside(router));
-    if (random_.chance(0.5)) newcomer(death + brief(10s), any_router());
+    if (random_.chance(0.6)) {
+      const RouterIndex to = beside(router);
+      roam(death + brief(3s), phone, to);
+    }
+    if (random_.chance(0.5)) {
+      const RouterIndex at = any_router();
+      newcomer(death + brief(10s), at);
+    }
   }
 
   void kill_after_roam(Duration t) {
@@ -293,11 +319,15 @@ class Storyteller : Stage {
     const RouterIndex next = random_.chance(0.7) ? beside(old) : any_router();
     roam(t, phone, old);
     roam(t + 3s, phone, next);
-    take_down(t + 2950ms + brief(500ms), {random_.chance(0.7) ? old : next});
+    const RouterIndex victim = random_.chance(0.7) ? old : next;
+    take_down(t + 2950ms + brief(500ms), {victim});
   }
 
   void restart(Duration t) {
-    for (uint64_t count = 1 + random_.below(3); count > 0; --count) take_down(t + brief(3s), {any_router()});
+    for (uint64_t count = 1 + random_.below(3); count > 0; --count) {
+      const RouterIndex victim = any_router();
+      take_down(t + brief(3s), {victim});
+    }
     for (RouterIndex router = 0; router < scenario_.routers.size(); ++router) {
       if (!scenario_.routers[router].up) add({.t = t, .verb = Verb::start, .routers = {router}});
     }
@@ -314,8 +344,8 @@ class Storyteller : Stage {
 
   void power_cut(Duration t) {
     const size_t all = scenario_.routers.size();
-    const Routers dark =
-        routers_around(scenario_, any_router(), random_.chance(0.6) ? all : 1 + random_.below(all));
+    const size_t size = random_.chance(0.6) ? all : 1 + random_.below(all);
+    const Routers dark = routers_around(scenario_, any_router(), size);
     if (random_.chance(0.6)) newcomer(t, any_router());
     t += brief(500ms);
     add({.t = t, .verb = Verb::kill, .routers = dark});
@@ -323,8 +353,10 @@ class Storyteller : Stage {
     const Duration spread = brief(8s);
     for (const RouterIndex router : dark)
       add({.t = t + between(0s, spread), .verb = Verb::start, .routers = {router}});
-    for (uint64_t joins = random_.below(5); joins > 0; --joins)
-      newcomer(t + between(0s, spread + 3s), any_router());
+    for (uint64_t joins = random_.below(5); joins > 0; --joins) {
+      const RouterIndex at = any_router();
+      newcomer(t + between(0s, spread + 3s), at);
+    }
   }
 
   // A phone comes and goes while the router sleeps, so stale frames wait for it.
@@ -335,7 +367,10 @@ class Storyteller : Stage {
     t += brief(200ms);
     add({.t = t, .verb = Verb::pause, .routers = {router}});
     if (random_.chance(0.7)) roam(t + between(0s, length / 2), phone, router);
-    if (random_.chance(0.7)) roam(t + between(length / 2, length), phone, any_router());
+    if (random_.chance(0.7)) {
+      const RouterIndex to = any_router();
+      roam(t + between(length / 2, length), phone, to);
+    }
     add({.t = t + length, .verb = Verb::resume, .routers = {router}});
   }
 
@@ -345,7 +380,8 @@ class Storyteller : Stage {
     const Duration length = between(100ms, 1500ms);
     const Duration gap = between(1200ms, 4s);
     newcomer(t + brief(5s), routers[0]);
-    roam(t + between(0s, 10s), any_phone(t), routers[0]);
+    const PhoneIndex phone = any_phone(t);
+    roam(t + between(0s, 10s), phone, routers[0]);
     for (const Duration end = std::min(t + between(5s, 60s), scenario_.length); t + length < end;
          t += length + gap) {
       add({.t = t, .verb = Verb::pause, .routers = routers});
@@ -403,7 +439,8 @@ class Storyteller : Stage {
          .verb = Verb::disk,
          .disk = random_.chance(0.5) ? Disk::full : Disk::read_only,
          .routers = {router}});
-    newcomer(t + brief(3s), random_.chance(0.5) ? router : beside(router));
+    const RouterIndex at = random_.chance(0.5) ? router : beside(router);
+    newcomer(t + brief(3s), at);
     add({.t = t + between(1s, 15s), .verb = Verb::disk, .disk = Disk::ok, .routers = {router}});
   }
 

@@ -38,6 +38,18 @@ TEST(Draw, MeetsEveryVerbEveryDiskAndTheSizesThatMatter) {
   EXPECT_GT(*sizes.rbegin(), 70);
 }
 
+// The `unit` stage is built by GCC, and `sanitized` by Clang. A change of the stories changes the number.
+TEST(Draw, ASeedIsTheSameScenarioWithEveryCompiler) {
+  uint64_t digest = 0;
+  for (const Mix stories : {Mix::all, Mix::conflicts, Mix::sleepers, Mix::slow, Mix::delays, Mix::exits}) {
+    for (uint64_t seed = 1; seed <= 200; ++seed) {
+      for (const Step& step : draw_scenario(seed, 80, stories).steps)
+        digest = mix(mix(mix(digest + step.t.count()) + step.phone) + step.to);
+    }
+  }
+  EXPECT_EQ(digest, 15519994261638655685U);
+}
+
 TEST(Shrink, LeavesOnlyWhatTheFailureNeeds) {
   const auto fails = [](const Scenario& scenario) {
     return std::ranges::count(scenario.steps, Verb::roam, &Step::verb) > 0 &&
