@@ -62,6 +62,7 @@ def test_a_browser_is_led_to_the_terms_and_one_tap_admits_it(net: Network, site:
         assert browser.current_url == PAGE
         browser.find_element(By.TAG_NAME, "button").click()
         wait_for("the welcome", lambda: "You are online" in browser.page_source)
+        wait_for("the admission to spread", lambda: admitted_at(lamps[1]))
         browser.get("http://news.example/")
         assert NEWS in browser.page_source
         phone.roam(lamps[0])
@@ -79,7 +80,8 @@ def test_a_captive_phone_reaches_only_the_gateway_resolvers_and_listed_prefixes(
     phone, friend = join(net.phone("phone", far)), join(net.phone("friend", near))
     accept(friend)
     assert fetch(phone, PAGE + "accept.cgi") == PAGE + "index.html"
-    assert is_captive(phone) and is_online(friend)
+    wait_for("the admission", lambda: is_online(friend))
+    assert is_captive(phone)
     assert phone.pings(GATEWAY) and not phone.pings(friend.address) and not phone.pings(friend.address6())
     for address in [SERVER, SERVER6]:
         assert datagram_arrives(friend, server, address, 53)
@@ -215,7 +217,7 @@ def test_an_admission_that_cannot_be_saved_holds_but_is_not_confirmed(net: Netwo
     with traced(portal, "-f", "-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:error=ENOSPC"):
         answer = portal.attempt(BUILD / "tidemeshctl", "admit", VISITOR)
         assert answer.returncode == 1 and "No space left" in answer.stderr
-        assert list(admitted_at(other)) == [VISITOR]
+        assert list(wait_for("the admission to spread", lambda: admitted_at(other))) == [VISITOR]
     wait_for("the disk to be well", lambda: not portal.attempt(
         BUILD / "tidemeshctl", "admit", "02:00:00:00:99:02").returncode)
     for router in routers:
@@ -271,6 +273,7 @@ def test_a_dozen_busy_routers_ask_once_through_a_split_and_a_router_that_was_off
 
     assert is_captive(walker)
     accept(walker)
+    wait_for("the admission", lambda: is_online(walker))
     with Transfer(server, SERVER, walker) as ipv4, Transfer(server, SERVER6, walker) as ipv6:
         cut.cut()
         wait_for("the split", lambda: border.number("routers") == 7)
