@@ -39,6 +39,7 @@ GIST_LINES, GIST_WIDTH = 6, 160  # of each failure, in the summary
 # The lines that say why: from pytest, the lab and the audit, GoogleTest, the sanitizers, and the build.
 TELLING = re.compile(r"^(?:E  .*|\S+\.py:\d+: .*|VOID: .*|tidemesh-lab: .*| *t=[\d.]+ .*|seed \d+.*"
                      r"|.*: Failure\n.*\n.*\n.*|SUMMARY: .*|.*error: .*)", re.MULTILINE)
+LAST_WORDS = re.compile(r"^last of .*", re.MULTILINE)  # of a system test's programs, the most telling first
 SUDO = ["sudo", "--"] if os.geteuid() != 0 else []
 PROCESSORS = ["mips", "mipsel", "aarch64"]
 
@@ -56,6 +57,7 @@ def tail(text: str) -> str:
 def gist(output: str) -> list[str]:
     telling = [line for line in "\n".join(TELLING.findall(output)).splitlines() if " where " not in line]
     lines = telling[:GIST_LINES] or output.splitlines()[-GIST_LINES:]
+    lines += LAST_WORDS.findall(output)[:GIST_LINES]
     return ["  " + " ".join(line.split())[:GIST_WIDTH] for line in lines]
 
 
@@ -113,7 +115,8 @@ class Stage:
         for case in ElementTree.parse(junit).iter("testcase"):
             name, skipped = case.attrib["name"], case.find("skipped")
             if case.find("failure") is not None or case.find("error") is not None:
-                self.failures[name] = "\n".join(tail(part.text) for part in case if part.text)
+                evidence = [f"-- {each.get('name')}\n{each.get('value')}" for each in case.iter("property")]
+                self.failures[name] = "\n".join([*(tail(part.text) for part in case if part.text), *evidence])
             elif skipped is None and case.get("status") != "disabled":
                 self.passed += 1
             elif skipped is not None and skipped.get("message", "").startswith(VOID):

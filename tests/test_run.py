@@ -32,3 +32,13 @@ def test_a_void_run_is_named_and_is_no_pass(tmp_path: Path) -> None:
 def test_output_of_an_unknown_form_is_shown_by_its_end() -> None:
     lines = summary([Stage("unit", False, 1, failures={"a": "early\n" * 50 + "last"})]).splitlines()
     assert len(lines) < 10 and lines[-2:] == ["  last", "0 passed, 1 failed"]
+
+
+def test_a_failure_keeps_what_its_programs_wrote_and_the_summary_has_their_last_words(tmp_path: Path) -> None:
+    (tmp_path / "junit.xml").write_text("""<testsuite><testcase name="a"><properties><property name="words"
+        value="last of r0: disk full"/><property name="r0" value="a whole log"/></properties><failure
+        >E   no lease</failure></testcase></testsuite>""")
+    stage = Stage("system", False, 1)
+    stage.count(tmp_path / "junit.xml")
+    assert "-- r0\na whole log" in stage.failures["a"]
+    assert summary([stage]).splitlines()[1:3] == ["  E no lease", "  last of r0: disk full"]

@@ -21,7 +21,10 @@ def pytest_runtest_makereport(item: pytest.Function) -> Generator[None, Any, Non
     network = item.funcargs.get("net")
     if report.failed and report.when != "teardown" and isinstance(network, Network):
         item.stash[FAILED] = True
-        report.sections += [(f"{node.name} ({node.folder})", node.describe()) for node in network.nodes]
+        evidence = [("last words", network.last_words()),
+                    *((f"{node.name} ({node.folder})", node.describe()) for node in network.nodes)]
+        report.sections += evidence
+        item.user_properties += evidence  # for tests/run.py, since the JUnit file leaves sections out
 
 
 @pytest.hookimpl(trylast=True)  # type: ignore[misc]

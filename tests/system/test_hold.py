@@ -237,7 +237,7 @@ def test_a_held_router_waits_for_its_disk(net: Network) -> None:
     router.kill()
     router.run("mount", "-t", "tmpfs", "tmpfs", router.folder / "state")
     start_as_it_is(router)
-    holds_for("it does not start", lambda: router.attempt(BUILD / "tidemeshctl", "status").returncode != 0, 2)
+    holds_for("it does not start", lambda: not router.listens(), 2)
     router.run("umount", router.folder / "state")
     assert running(router) == (SMALL, HELD)
 

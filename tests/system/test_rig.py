@@ -5,8 +5,11 @@ import signal
 import subprocess
 import sys
 from pathlib import Path
+from typing import Callable
 
-from rig import Network, wait_for
+import pytest
+
+from rig import BUILD, Network, Router, wait_for
 
 
 def test_loss_is_applied_in_one_direction(net: Network) -> None:
@@ -44,6 +47,26 @@ def test_a_phone_hears_only_the_router_that_it_is_at(net: Network) -> None:
     phone.roam(second)
     phone.wait_to_ping("192.0.2.2")
     assert not phone.pings("192.0.2.1")
+
+
+@pytest.mark.parametrize("use", [Router.stop, Router.reload, lambda it: it.run(BUILD / "tidemeshctl", "bans")],
+                         ids=["stop", "reload", "question"])
+def test_a_daemon_that_starts_slowly_is_waited_for(net: Network, use: Callable[[Router], object]) -> None:
+    router, _ = net.line(2)
+    router.program = ["sh", "-c", 'sleep 1; exec "$@"', "sh", *router.program]
+    for _run in ["the first", "over the socket that a killed one has left"]:
+        router.start()
+        use(router)
+        router.daemon.wait_for_output("started as")
+        router.kill()
+
+
+def test_the_last_words_begin_with_a_program_that_crashed(net: Network) -> None:
+    node = net.node("a")
+    node.spawn("broken", "sh", "-c", "ulimit -c 0; echo one; echo two; echo two; kill -ABRT $$").wait()
+    node.spawn("sound", "sh", "-c", "echo later; exec sleep 600").wait_for_output("later")
+    assert net.last_words().splitlines() == ["last of a/broken.0 (ended with -6): two < one",
+                                             "last of a/sound.1 (running): later"]
 
 
 def test_system_folders_are_private(net: Network) -> None:

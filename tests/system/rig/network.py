@@ -52,6 +52,16 @@ class Network:
         for node in self.nodes:
             node.close()
 
+    def last_words(self) -> str:
+        """A line for each program: first those that crashed, then those that wrote last."""
+        processes = sorted((process for node in self.nodes for process in node.processes),
+                           key=lambda process: (process.crashed(), process.log.stat().st_mtime), reverse=True)
+        lines = []
+        for process in processes:
+            newest_first = list(dict.fromkeys(reversed(process.output().splitlines())))
+            lines.append(f"last of {process.title()}: {' < '.join(newest_first[:3])}\n")
+        return "".join(lines)
+
     def keep(self, node: N) -> N:
         self.nodes.append(node)
         return node

@@ -41,6 +41,10 @@ def _setns(descriptor: int) -> None:
         raise OSError(ctypes.get_errno(), "setns")
 
 
+def tail(text: str, lines: int = 40) -> str:
+    return "".join(f"{line}\n" for line in text.splitlines()[-lines:])
+
+
 class Process:
     """A program in the background. Its output goes to `log`."""
 
@@ -57,6 +61,13 @@ class Process:
 
     def running(self) -> bool:
         return self._popen.poll() is None
+
+    def crashed(self) -> bool:
+        return self._popen.poll() in [-signal.SIGABRT, -signal.SIGSEGV, -signal.SIGBUS, -signal.SIGFPE]
+
+    def title(self) -> str:
+        state = "running" if self.running() else f"ended with {self.wait()}"
+        return f"{self.log.parent.name}/{self.log.stem} ({state})"
 
     def send(self, number: signal.Signals) -> None:
         self._popen.send_signal(number)
@@ -75,7 +86,7 @@ class Node:
         self._losses: dict[str, BinaryIO] = {}
         self.name = name
         self.folder = folder  # for its files and logs; the test sees it under the same path
-        self._processes: list[Process] = []
+        self.processes: list[Process] = []
         folder.mkdir()
         self._holder = subprocess.Popen(
             ["unshare", "--net", "--uts", "--pid", "--mount-proc", "--kill-child", "sh", "-ec", INIT, name],
@@ -92,7 +103,7 @@ class Node:
     def close(self) -> None:
         for loss in self._losses.values():
             loss.close()
-        for process in self._processes:
+        for process in self.processes:
             process.stop(signal.SIGKILL)
         self._holder.communicate()
 
@@ -133,12 +144,12 @@ class Node:
         return done.stdout
 
     def spawn(self, name: str, *argv: Argument) -> Process:
-        log = self.folder / f"{name}.{len(self._processes)}.log"
+        log = self.folder / f"{name}.{len(self.processes)}.log"
         with log.open("wb") as output, self._entered("pid_for_children"):
             popen = subprocess.Popen(self._command(argv), stdin=subprocess.DEVNULL, stdout=output,
                                      stderr=subprocess.STDOUT)
-        self._processes.append(Process(popen, log))
-        return self._processes[-1]
+        self.processes.append(Process(popen, log))
+        return self.processes[-1]
 
     def write(self, name: str, text: str, mode: int = 0o600) -> Path:
         path = self.folder / name
@@ -171,7 +182,6 @@ class Node:
     def describe(self) -> str:
         """What a failed test prints."""
         commands = ["ip -brief address", "ip -4 route show table all", "ip neighbour"]
-        parts = [f"$ {command}\n{self.attempt(command).stdout}" for command in commands]
-        for process in self._processes:
-            parts.append("\n".join([f"{process.log}:", *process.output().splitlines()[-40:], ""]))
+        parts = [f"$ {command}\n{tail(self.attempt(command).stdout)}" for command in commands]
+        parts += [f"{process.title()}:\n{tail(process.output())}" for process in self.processes]
         return "".join(parts)

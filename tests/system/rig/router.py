@@ -4,12 +4,13 @@ import contextlib
 import fcntl
 import json
 import os
+import re
 import signal
 import struct
 from pathlib import Path
 from typing import Any, Iterator
 
-from .node import Argument, Node, Process
+from .node import Argument, Node, Process, tail
 from .waiting import wait_for
 
 SOURCE = Path(__file__).resolve().parents[3]
@@ -18,6 +19,7 @@ BUILD = Path(os.environ.get("TIDEMESH_BUILD", SOURCE / "build")).resolve()
 POOL = "100.64.0.0/14"
 GATEWAY = "100.64.0.1"
 GATEWAY_MAC = "02:74:69:64:65:01"
+CONTROL_SOCKET = "/run/tidemesh/control"
 KEY = "00112233445566778899aabbccddeeff" * 2
 
 
@@ -34,6 +36,7 @@ class Router(Node):
             "state_dir": folder / "state",
         }
         self._daemon: Process | None = None
+        self._starting = False
 
     @property
     def daemon(self) -> Process:
@@ -48,11 +51,28 @@ class Router(Node):
         return self.write("tidemesh.toml", "".join(lines))
 
     def start(self, **settings: object) -> None:
-        """Returns at once; see wait_ready."""
+        """Returns at once. Whatever asks or signals the daemon first waits for it to listen."""
         self.launch(self.configure(**settings))
 
     def launch(self, config: Path) -> None:
         self._daemon = self.spawn("tidemeshd", *self.program, "--config", config)
+        self._starting = True
+
+    def listens(self) -> bool:
+        sockets = Path(f"/proc/{self.pid}/net/unix").read_text(errors="replace")
+        listening = re.findall(r" 00010000 0001 01 +\d+ (.+)", sockets)
+        return CONTROL_SOCKET in listening or str(self.settings.get("control_socket")) in listening
+
+    def wait_to_listen(self) -> None:
+        """Until then a question is refused, and a signal kills. A daemon that has ended is not waited for."""
+        if self._starting:
+            wait_for(f"{self.name} to listen", lambda: self.listens() or not self.daemon.running())
+            self._starting = False
+
+    def _command(self, argv: tuple[Argument, ...]) -> list[str]:
+        if any("tidemeshctl" in str(word) for word in argv):
+            self.wait_to_listen()
+        return super()._command(argv)
 
     def wait_ready(self) -> None:
         def ready() -> bool:
@@ -63,10 +83,12 @@ class Router(Node):
         wait_for(f"{self.name} to be ready", ready)
 
     def reload(self, **settings: object) -> None:
+        self.wait_to_listen()
         self.configure(**settings)
         self.daemon.send(signal.SIGHUP)
 
     def stop(self) -> None:
+        self.wait_to_listen()
         assert self.daemon.stop() == 0, self.daemon.output()
 
     def kill(self) -> None:
@@ -74,6 +96,7 @@ class Router(Node):
 
     @contextlib.contextmanager
     def paused(self) -> Iterator[None]:
+        self.wait_to_listen()
         self.daemon.send(signal.SIGSTOP)
         try:
             yield
@@ -115,9 +138,9 @@ class Router(Node):
 
     def describe(self) -> str:
         parts = [super().describe()]
-        if self._daemon and self._daemon.running():
+        if self._daemon and self.listens():
             self._daemon.send(signal.SIGCONT)
             for question in ["status", "neighbours", "routes", "leases"]:
                 answer = self.attempt("timeout", 2, BUILD / "tidemeshctl", question)
-                parts.append(f"$ tidemeshctl {question}\n{answer.stdout}{answer.stderr}")
+                parts.append(f"$ tidemeshctl {question}\n{tail(answer.stdout + answer.stderr, 150)}")
         return "".join(parts)

@@ -10,6 +10,7 @@ from .router import Router
 @contextlib.contextmanager
 def traced(router: Router, *options: str) -> Iterator[Path]:
     """Runs strace on the daemon's event loop, or with `-f` on every thread. Gives the file of its record."""
+    router.wait_to_listen()
     record = router.folder / "calls"
     threads = Path(f"/proc/{router.daemon.pid}/status").read_text()
     inner_pid = next(line for line in threads.splitlines() if line.startswith("NSpid:")).split()[-1]
