@@ -1,5 +1,7 @@
 #include "linux/uplink.hpp"
 
+#include "linux/kernel/tracked_flows.hpp"
+
 namespace tidemesh::os {
 namespace {
 
@@ -14,7 +16,8 @@ Uplink::Uplink(EventLoop& loop, std::string name, const Pool& pool, std::functio
       replies_(std::move(replies)),
       on_change_(std::move(on_change)),
       firewall_(loop),
-      probe_(loop, pool, [this](const UplinkProbe::Echo& echo) { on_answer(echo); }) {
+      probe_(loop, pool, [this](const UplinkProbe::Echo& echo) { on_answer(echo); }),
+      forgetter_(loop) {
   for (const Prefix& source : check_sources(pool)) families_.push_back({source});
 }
 
@@ -37,7 +40,23 @@ void Uplink::follow(const Interfaces& interfaces) {
 
 void Uplink::update_firewall() { firewall_.want(firewall_chains(settings_, name_, policy_, surroundings_)); }
 
+// The kernel does this itself, but not for an address with a peer, as PPP's has. An uplink that has no
+// address at all may yet get the same one back.
+void Uplink::end_stale_translations() {
+  const std::set<Prefix>& current = surroundings_.uplink_addresses;
+  if (current.empty() || current == translated_to_ || forgetter_.busy()) return;
+  std::set<Prefix> lost = std::exchange(translated_to_, current);
+  std::erase_if(lost, [&](const Prefix& address) { return current.contains(address); });
+  if (lost.empty()) return;
+  forgetter_.start([lost] { forget_translations(lost); },
+                   [](const std::string& error) {
+                     if (!error.empty())
+                       log("cannot end the connections of the uplink's old address: {}", error);
+                   });
+}
+
 Time Uplink::poll(Time now) {
+  end_stale_translations();
   Time due = firewall_.poll(now);
   for (Family& family : families_) {
     if (now >= family.due) {

@@ -61,6 +61,7 @@ class Uplink {
   void note(Family& family, std::string_view text) const;
   void tell();
   void update_firewall();
+  void end_stale_translations();
 
   Netlink netlink_;  // its own, so that a lookup waits for no change
   const std::string name_;
@@ -75,6 +76,8 @@ class Uplink {
   int link_ = 0;                  // 0 while it is down or gone
   std::vector<Family> families_;  // IPv4 first
   Upstreams told_;
+  std::set<Prefix> translated_to_;  // the addresses that connections may have been given
+  Worker forgetter_;
 };
 
 }  // namespace tidemesh::os

@@ -15,6 +15,12 @@ def change_address(border: Router) -> None:
                f"address add 198.51.100.77 peer {SERVER} dev wan0\nroute add default via {SERVER}\n")
 
 
+def renegotiate_address(border: Router) -> None:
+    """As on PPP, the link stays up and the address has a peer, so the kernel forgets nothing."""
+    border.run("ip -4 -batch -", stdin="address flush dev wan0\n"
+               f"address add 198.51.100.77 peer {SERVER} dev wan0\nroute replace default via {SERVER}\n")
+
+
 def reboot(border: Router) -> None:
     border.kill()
     border.run(*border.program, "--config", border.configure(), "--clean")
@@ -23,7 +29,7 @@ def reboot(border: Router) -> None:
 
 
 @pytest.mark.parametrize("borders", [1, 3])
-@pytest.mark.parametrize("fault", [change_address, reboot])
+@pytest.mark.parametrize("fault", [change_address, renegotiate_address, reboot])
 def test_a_border_resets_a_connection_whose_translation_it_has_lost(
         net: Network, borders: int, fault: Callable[[Router], None]) -> None:
     district = Providers(net)
@@ -39,3 +45,24 @@ def test_a_border_resets_a_connection_whose_translation_it_has_lost(
         near.send(b"still there?")
         with pytest.raises(ConnectionResetError):
             near.recv(1)
+
+
+def test_an_uplink_that_loses_one_address_keeps_the_connections_of_another(net: Network) -> None:
+    district = Providers(net)
+    border, other_server = district.borders[0], "203.0.113.2"
+    district.server.run(f"ip address add {other_server}/24 dev eth0")
+    border.run(f"ip address add 203.0.113.1 peer {other_server} dev wan0")
+    net.start(border, *district.lamps)
+    phone = net.phone("phone", district.lamps[0])
+    phone.lease(renew=True)
+    district.wait_for_exit(phone, border)
+    kept, kept_far = connect(district.server, SERVER, phone)
+    lost, lost_far = connect(district.server, other_server, phone)
+    with kept, kept_far, lost, lost_far:
+        border.run(f"ip address del 203.0.113.1 peer {other_server} dev wan0")
+        lost.settimeout(15)
+        lost.send(b"?")
+        with pytest.raises(ConnectionResetError):
+            lost.recv(1)
+        kept.send(b"?")
+        assert kept_far.recv(1) == b"?"

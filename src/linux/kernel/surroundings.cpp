@@ -118,6 +118,8 @@ void read_uplink(Netlink& netlink, const Pool& pool, const Roles& roles, Surroun
         fmt::format("the uplink has over {} subnets, and only so many can be closed", kMostSurroundings));
   }
   found.uplink_subnets = std::move(on_link);
+  std::erase_if(own, [](const Prefix& address) { return !address.v4; });
+  found.uplink_addresses = std::move(own);
 }
 
 // Roles that no frame could reach.

@@ -24,7 +24,8 @@ struct Surroundings {
   bool has_rules = false;    // of others, that may apply to phones
   std::set<uint32_t> marks;  // by which rules may send phones to the uplink
   std::set<Prefix> uplink_subnets;
-  std::set<Prefix> own_in_pool;  // phones' IPv4 addresses that the kernel takes for its own
+  std::set<Prefix> uplink_addresses;  // of IPv4, however many
+  std::set<Prefix> own_in_pool;       // phones' IPv4 addresses that the kernel takes for its own
 };
 
 Surroundings read_surroundings(Netlink& netlink, const Pool& pool, const Roles& roles);

@@ -1,5 +1,6 @@
 #include "linux/kernel/tracked_flows.hpp"
 
+#include <linux/netfilter/nf_conntrack_common.h>
 #include <linux/netfilter/nf_conntrack_tcp.h>
 #include <linux/netfilter/nfnetlink.h>
 #include <linux/netfilter/nfnetlink_conntrack.h>
@@ -11,6 +12,9 @@
 
 namespace tidemesh::os {
 namespace {
+
+constexpr uint16_t kList = NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_GET;
+constexpr uint16_t kDelete = NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_DELETE;
 
 // The kernel tells only how many seconds an entry has left. It starts from five minutes while data are
 // unacknowledged, and otherwise from `full`, which is days.
@@ -49,7 +53,22 @@ void read_tracked_flows(const Pool& pool, const std::function<void(Ipv4 phone, u
     if (v6) peer.take(12);
     each(*phone, bpf::fingerprint_of(v6, protocol, peer.u32(), own_port << 16 | far_port));
   };
-  Netlink(0, NETLINK_NETFILTER).dump<nfgenmsg>(NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_GET, on_entry);
+  Netlink(0, NETLINK_NETFILTER).dump<nfgenmsg>(kList, on_entry);
+}
+
+void forget_translations(const std::set<Prefix>& addresses) {
+  Netlink deleter(0, NETLINK_NETFILTER);
+  const auto on_entry = [&](const nfgenmsg& header, const Attributes& entry) {
+    const Attributes answers = entry.nested(CTA_TUPLE_REPLY).nested(CTA_TUPLE_IP);
+    const bool translated = (Reader(entry.bytes(CTA_STATUS)).u32() & IPS_SRC_NAT) != 0;
+    if (!translated || !addresses.contains(answers.prefix(CTA_IP_V4_DST, AF_INET, 32))) return;
+    Request request(kDelete, 0, header);
+    request.bytes(CTA_TUPLE_ORIG | NLA_F_NESTED, entry.bytes(CTA_TUPLE_ORIG));
+    if (const Bytes zone = entry.bytes(CTA_ZONE); !zone.empty()) request.bytes(CTA_ZONE, zone);
+    if (const int error = deleter.attempt(request); error != 0 && error != ENOENT)
+      fail(error, "the kernel refused");
+  };
+  Netlink(0, NETLINK_NETFILTER).dump<nfgenmsg>(kList, on_entry, {.nfgen_family = AF_INET});
 }
 
 }  // namespace tidemesh::os
