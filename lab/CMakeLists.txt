@@ -3,7 +3,7 @@ find_package(CLI11 REQUIRED)
 find_package(Threads REQUIRED)
 
 file(GLOB LAB_SOURCES CONFIGURE_DEPENDS
-  scenario/*.cpp world/*.cpp tcp/*.cpp checks/*.cpp report/*.cpp html/*.cpp sim/*.cpp explore/*.cpp
+  scenario/*.cpp capacity/*.cpp world/*.cpp tcp/*.cpp checks/*.cpp report/*.cpp html/*.cpp sim/*.cpp explore/*.cpp
   procs/*.cpp span/*.cpp realtime/*.cpp)
 add_library(tidemesh_lab STATIC ${LAB_SOURCES})
 target_include_directories(tidemesh_lab PUBLIC .)

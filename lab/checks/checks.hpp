@@ -88,12 +88,29 @@ struct AirtimeShare {
   double max = 0;
 };
 
+// What phones got from all their transfers in one direction (docs/report.md).
+struct Goodput {
+  // Over phones, in kbit/s.
+  struct Rates {
+    double total = 0;
+    double p50 = 0;
+    double p10 = 0;
+    double min = 0;
+  };
+
+  size_t phones = 0;
+  size_t starved = 0;
+  Rates got, optimum;
+  std::optional<Spread> advantage;  // of a phone with several connections, over those beside it with one
+};
+
 // What phones' traffic met, and what it cost.
 struct Service {
   Samples all_handover;
   std::optional<Spread> roam_lost, roam_doubled;
   std::optional<AirtimeShare> airtime_share;
   std::vector<double> download_kbps;  // of each
+  std::optional<Goodput> phone_download, phone_upload;
   Samples download_stall, call_delay, call_hop, restart;
   Samples call_gap_up, call_gap_down;
   std::optional<Spread> call_loss;

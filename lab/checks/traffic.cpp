@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "checks/goodput.hpp"
+
 namespace tidemesh::lab {
 namespace {
 
@@ -63,14 +65,14 @@ void measure_downloads(Inquiry& inquiry) {
     const Step& step = steps[index];
     const Duration length = std::min(step.length, inquiry.end - step.t);
     if (step.verb != Verb::download || length <= 0s) continue;
-    const auto& all = inquiry.record.deliveries;
-    const std::span found(std::ranges::lower_bound(all, index, {}, &Delivery::step),
-                          std::ranges::upper_bound(all, index, {}, &Delivery::step));
+    const std::span found = deliveries_of(inquiry.record, index);
     double bytes = 0;
     for (const Delivery& delivery : found) bytes += delivery.bytes;
     inquiry.verdict.service.download_kbps.push_back(bytes / 125 / to_seconds(length));
     measure_stalls(inquiry, step, found, moves[step.phone]);
   }
+  inquiry.verdict.service.phone_download = measure_goodput(inquiry, Verb::download);
+  inquiry.verdict.service.phone_upload = measure_goodput(inquiry, Verb::upload);
 }
 
 void measure_calls(Inquiry& inquiry) {

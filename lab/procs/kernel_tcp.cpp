@@ -26,8 +26,12 @@ sockaddr_in socket_address(Ipv4 address, uint16_t port) {
 
 }  // namespace
 
-KernelTcp::KernelTcp(End end, uint32_t download, bool v6, bool ecn)
-    : end_(end), port_(kFirstDownloadPort + download), v6_(v6), tap_(network_.add_tap("tap0", kInsideMac)) {
+KernelTcp::KernelTcp(End end, uint32_t download, bool v6, bool ecn, bool upload)
+    : end_(end),
+      port_(kFirstDownloadPort + download),
+      v6_(v6),
+      sends_(upload == (end == End::phone)),
+      tap_(network_.add_tap("tap0", kInsideMac)) {
   Prefix own = Prefix::of(own_address(end), 32);
   own.length = 24;
   network_.add_address(tap_.index, own);
@@ -75,16 +79,19 @@ void KernelTcp::connect_from(uint16_t port) {
   std::ignore = connect(socket_.get(), reinterpret_cast<const sockaddr*>(&host), sizeof host);
 }
 
-// The host keeps the socket of its newest connection full.
-void KernelTcp::feed() {
+void KernelTcp::accept_newest() {
   if (Fd accepted(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)); accepted)
     socket_ = std::move(accepted);
+}
+
+void KernelTcp::feed() {
   static constexpr std::array<char, kChunk> kZeros{};
   while (socket_ && send(socket_.get(), kZeros.data(), kZeros.size(), MSG_NOSIGNAL) > 0) continue;
 }
 
 std::vector<Buffer> KernelTcp::take() {
-  if (end_ == End::host) feed();
+  if (end_ == End::host) accept_newest();
+  if (sends_) feed();
   std::vector<Buffer> segments;
   std::array<uint8_t, 2048> frame;
   for (ssize_t size = 0; (size = ::read(tap_.fd.get(), frame.data(), frame.size())) > 0;) {

@@ -10,7 +10,7 @@ namespace tidemesh::lab::procs {
 class KernelTcp : public Socket {
  public:
   // `download` is its position in Plan::downloads.
-  KernelTcp(End end, uint32_t download, bool v6, bool ecn);
+  KernelTcp(End end, uint32_t download, bool v6, bool ecn, bool upload);
 
   void give(const Packet& packet) override;
   std::vector<Buffer> take() override;
@@ -19,11 +19,13 @@ class KernelTcp : public Socket {
 
  private:
   Fd open_socket(uint16_t port) const;
+  void accept_newest();
   void feed();
 
   End end_;
   uint16_t port_;  // the host's
   bool v6_;
+  bool sends_;
   Network network_;
   Tap tap_;
   Fd socket_;

@@ -46,7 +46,8 @@ class ProcsEngine : public Engine {
     if (procs.daemon != "tidemeshd") registrar_.emplace(scenario, settings_of(scenario, options, 0));
     for (uint32_t download = 0; procs.kernel_tcp && download < world_.plan().downloads.size(); ++download) {
       for (const Socket::End end : {Socket::End::phone, Socket::End::host})
-        sockets_.emplace_back(end, download, world_.plan().over_ipv6(download), world_.plan().options.ecn);
+        sockets_.emplace_back(end, download, world_.plan().over_ipv6(download), world_.plan().options.ecn,
+                              world_.plan().is_upload(download));
     }
     for (const RouterIndex router : stretch.routers) {
       const std::string name = std::to_string(scenario.routers[router].id);

@@ -33,6 +33,20 @@ Json json_of(const std::optional<Spread>& spread) {
   return spread ? Json{{"mean", spread->mean}, {"max", spread->max}} : Json();
 }
 
+Json json_of(const Goodput::Rates& rates) {
+  return {{"total", rates.total}, {"p50", rates.p50}, {"p10", rates.p10}, {"min", rates.min}};
+}
+
+Json json_of(const std::optional<Goodput>& goodput) {
+  if (!goodput) return {};
+  Json json = json_of(goodput->got);
+  json.update({{"phones", goodput->phones},
+               {"starved", goodput->starved},
+               {"advantage", json_of(goodput->advantage)},
+               {"optimum", json_of(goodput->optimum)}});
+  return json;
+}
+
 Json json_of(const Scenario& scenario, const ControlShare& share) {
   Json json{{"steady", share.steady}, {"worst", share.worst}, {"mean_bytes_per_s", share.mean_bytes_per_s}};
   if (share.steady_link == kNone) return json;
@@ -69,6 +83,8 @@ void add_service(Json& report, const Service& service) {
                                            {"mean", goodput->mean},
                                            {"max", goodput->max}}
                                     : Json();
+  report["phone_download_kbps"] = json_of(service.phone_download);
+  report["phone_upload_kbps"] = json_of(service.phone_upload);
   report["call_loss"] = json_of(service.call_loss);
   report["call_delay_ms"] = json_of(service.call_delay);
   report["call_hop_ms"] = json_of(service.call_hop);
@@ -126,7 +142,7 @@ void write_file(const std::string& path, Write write) {
 bool measures_speed(std::string_view figure) {
   const std::string_view group = figure.substr(0, figure.rfind('.'));
   return (group.ends_with("_ms") || group.ends_with("_kbps")) && !figure.ends_with(".samples") &&
-         !figure.ends_with(".downloads");
+         !figure.ends_with(".downloads") && !figure.ends_with(".phones");
 }
 
 }  // namespace

@@ -125,6 +125,14 @@ void print_service(std::ostream& out, const Service& service) {
                              std::ranges::min(service.download_kbps)));
     if (service.call_loss) print_share(out, "calls' loss, mean", service.call_loss->mean, 0.01);
   }
+  for (const auto& [figure, goodput] : {std::pair("median phone, down", service.phone_download),
+                                        std::pair("median phone, up", service.phone_upload)}) {
+    if (!goodput) continue;
+    print_figure(out, figure, fmt::format("{:.0f} kb/s", goodput->got.p50),
+                 fmt::format("of {:.0f} at best; in all {:.0f} of {:.0f}; {} of {} phones starved",
+                             goodput->optimum.p50, goodput->got.total, goodput->optimum.total,
+                             goodput->starved, goodput->phones));
+  }
   for (const auto& [figure, gaps] : {std::pair("call's gap up, p99", &service.call_gap_up),
                                      std::pair("call's gap down, p99", &service.call_gap_down)}) {
     if (gaps->values.empty()) continue;

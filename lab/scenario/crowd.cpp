@@ -167,6 +167,7 @@ void Crowd::roam(PhoneIndex phone, bool may_hover) {
   for (int attempt = 0; attempt < kAttempts; ++attempt) {
     const RouterIndex to = far ? usual_place() : next_[from].draw(random_);
     if (to == from || !powered_[to]) continue;
+    if (scenario_.routers[to].uplink && kept_from_uplinks_.contains(phone)) continue;
     move(phone, to);
     if (may_hover && !far && random_.chance(0.05)) hover(phone, to, from, 1 + random_.below(3));
     return;

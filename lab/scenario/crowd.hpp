@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "base/random.hpp"
 #include "scenario/truth.hpp"
@@ -20,6 +21,8 @@ class Crowd {
   PhoneIndex add_resident(RouterIndex router, bool departed = false);
   // A resident that roams every 2 to 5 s, and only among `area`, which is in rising order.
   PhoneIndex add_walker(RouterIndex router, const std::vector<RouterIndex>& area);
+  // It never roams to one.
+  void keep_from_uplinks(PhoneIndex phone) { kept_from_uplinks_.insert(phone); }
   void at(Duration t, std::function<void()> action);
   // Plays everything, and leaves the steps in the scenario.
   void play();
@@ -65,6 +68,7 @@ class Crowd {
   std::vector<std::vector<std::pair<RouterIndex, double>>> reach_;  // one or two hops away, and how likely
   std::vector<Choice> next_;
   Choice usual_;
+  std::set<PhoneIndex> kept_from_uplinks_;
   std::vector<bool> powered_;
   std::vector<RouterIndex> places_;
   std::vector<Duration> moved_;

@@ -92,6 +92,12 @@ std::vector<LinkIndex> wire_to_one_border(Scenario& scenario) {
   return wires;
 }
 
+void rate_providers(Scenario& scenario, const std::vector<uint32_t>& rates) {
+  for (size_t turn = 0; RouterSpec & router : scenario.routers) {
+    if (router.uplink && !rates.empty()) router.provider_kbps = rates[turn++ % rates.size()];
+  }
+}
+
 class Workloads {
  public:
   Workloads(Scenario& scenario, const GenerateOptions& options, uint32_t phones, Random& random)
@@ -111,6 +117,7 @@ class Workloads {
     crowd_.play();
     add_fades(scenario_, fades_);
     if (options_.wired) cut_some(wire_to_one_border(scenario_));
+    rate_providers(scenario_, options_.provider_kbps);
     add_restarts(scenario_, options_.restarts);
     if (options_.slow) slow_down(scenario_, *options_.slow);
     std::ranges::stable_sort(scenario_.steps, {}, &Step::t);
@@ -148,6 +155,24 @@ class Workloads {
         if (i % 2 == 0)
           schedule(t, {.verb = Verb::flow, .phone = crowd_.add_resident(place), .length = length});
       }
+    }
+  }
+
+  // Of the phones that download, one in 50 has 32 connections at once. For each 25, one more phone uploads.
+  void crowd() {
+    const std::vector<PhoneIndex> passengers = unload(10s, 40s);
+    const size_t downloaders = (passengers.size() + 29) / 30;
+    const size_t busy = downloaders + (downloaders + 24) / 25;
+    for (size_t chosen = 0; const PhoneIndex phone : passengers) {
+      if (chosen == busy) break;
+      // At an uplink itself a transfer would cross no link.
+      if (scenario_.routers[crowd_.place_of(phone)].uplink) continue;
+      crowd_.keep_from_uplinks(phone);
+      const Verb verb = chosen < downloaders ? Verb::download : Verb::upload;
+      const int at_once = verb == Verb::download && chosen % 50 == 1 ? 32 : 1;
+      const Duration t = Duration(1ms) * random_.below(1000);
+      for (int i = 0; i < at_once; ++i) keep_transferring(t, verb, phone);
+      ++chosen;
     }
   }
 
@@ -244,13 +269,26 @@ class Workloads {
   }
 
   // A third of the phones stand at the terminal, thickest at the gangway, and each roams once.
-  void unload(Duration from, Duration to) {
+  std::vector<PhoneIndex> unload(Duration from, Duration to) {
+    std::vector<PhoneIndex> passengers;
     for (uint32_t i = 0; i < phones_ / 3; ++i) {
       const size_t first = random_.below(terminal_.size());
       const size_t rank =
           random_.chance(0.4) ? std::min<size_t>(first, random_.below(terminal_.size())) : first;
       const PhoneIndex phone = crowd_.add_resident(terminal_[rank]);
       crowd_.at(random_.between(from, to), [this, phone] { crowd_.roam(phone); });
+      passengers.push_back(phone);
+    }
+    return passengers;
+  }
+
+  // One connection after another, to the end. They last from 3 to 60 s, and half of them under 14 s.
+  void keep_transferring(Duration t, Verb verb, PhoneIndex phone) {
+    while (t < scenario_.length) {
+      const Duration drawn = Duration(1ms) * std::lround(3000 * std::pow(20, random_.fraction()));
+      const Duration length = std::min(drawn, scenario_.length - t);
+      schedule(t, {.verb = verb, .phone = phone, .length = length});
+      t += length;
     }
   }
 
@@ -377,7 +415,8 @@ Scenario generate(const GenerateOptions& options) {
       {"day", &Workloads::day, 120},          {"ferry", &Workloads::ferry, 50},
       {"arrivals", &Workloads::arrivals, 50}, {"split", &Workloads::split, options.cut_seconds + 45},
       {"churn", &Workloads::churn, 90},       {"storm", &Workloads::storm, 50},
-      {"rush", &Workloads::rush, 50},         {"demo", &Workloads::demo, 60, 60, 25}};
+      {"rush", &Workloads::rush, 50},         {"crowd", &Workloads::crowd, 60},
+      {"demo", &Workloads::demo, 60, 60, 25}};
   const auto workload = std::ranges::find(workloads, options.workload, &Workload::name);
   if (workload == workloads.end()) {
     std::string names;

@@ -15,7 +15,7 @@ enum class Shape : uint8_t { strip, compact, sparse };
 
 // What is left out follows from the workload, and from its size.
 struct GenerateOptions {
-  std::string workload;  // day, ferry, rush, arrivals, split, churn, storm or demo
+  std::string workload;  // day, ferry, rush, crowd, arrivals, split, churn, storm or demo
   std::optional<uint32_t> routers;
   std::optional<uint32_t> phones;
   std::optional<double> seconds;
@@ -26,8 +26,9 @@ struct GenerateOptions {
   bool ipv6 = false;
   std::optional<uint32_t> channel_kbps;
   bool nat = true;
-  bool wired = false;          // the uplinks lead to one border
-  std::optional<double> slow;  // the factor, for every router from time 0
+  std::vector<uint32_t> provider_kbps;  // given to the uplinks in turn
+  bool wired = false;                   // the uplinks lead to one border
+  std::optional<double> slow;           // the factor, for every router from time 0
   uint32_t restarts = 0;
   double split_share = 0.5;  // of the routers, on the first side
   uint32_t heal_links = 1;

@@ -7,7 +7,9 @@ namespace tidemesh::lab {
 void add_generate_options(CLI::App& command, GenerateOptions& options) {
   const std::map<std::string, Shape> shapes{
       {"strip", Shape::strip}, {"compact", Shape::compact}, {"sparse", Shape::sparse}};
-  command.add_option("workload", options.workload, "day, ferry, rush, arrivals, split, churn, storm or demo")
+  command
+      .add_option("workload", options.workload,
+                  "day, ferry, rush, crowd, arrivals, split, churn, storm or demo")
       ->required();
   auto* routers = command.add_option("--routers", options.routers, "Routers (1200; demo 60)")
                       ->check(CLI::Range(2, 16'000));
@@ -36,6 +38,12 @@ void add_generate_options(CLI::App& command, GenerateOptions& options) {
   // Shortens far roams, and no connection can change its exit. Off because the district then hangs on one
   // router; turn it on to judge a district that is built so (journal/nat-in-the-lab.md).
   command.add_flag("--wired", options.wired, "Wire the uplinks to one border")->excludes(channel);
+  command
+      .add_option("--provider-kbps", options.provider_kbps,
+                  "Rates for the uplinks in turn, with commas (no limit)")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(CLI::Range(1, 100'000'000));
   command.add_option("--slow", options.slow, "Make every router's processor this many times slower")
       ->check(CLI::Range(1.0, 1e5));
   command

@@ -160,7 +160,9 @@ class Reader {
                           .uplink = fields.flag("uplink", false),
                           .up = fields.flag("up", true),
                           .pool = read_pool(fields),
-                          .key = static_cast<uint32_t>(fields.whole("key", 0, UINT32_MAX).value_or(0))};
+                          .key = static_cast<uint32_t>(fields.whole("key", 0, UINT32_MAX).value_or(0)),
+                          .provider_kbps = fields.whole("provider_kbps", 1, 100'000'000)};
+    if (spec.provider_kbps && !spec.uplink) refuse(R"("provider_kbps" needs "uplink": true)");
     if (!router_ids_.emplace(spec.id, states_.size()).second) refuse("router {} is declared twice", spec.id);
     scenario_.routers.push_back(spec);
     states_.push_back(spec.up ? RouterState::running : RouterState::off);
@@ -219,8 +221,9 @@ class Reader {
     step.phone = phone(fields.need("phone"), "phone");
     if (step.verb == Verb::join) return read_join(fields, step);
     if (step.verb == Verb::flow) return read_flow(fields, step);
-    if (step.verb == Verb::download) {
-      if (++downloads_ > kMostDownloads) refuse("a scenario may have {} downloads at most", kMostDownloads);
+    if (transfers(step.verb)) {
+      if (++downloads_ > kMostDownloads)
+        refuse("a scenario may have {} downloads and uploads at most", kMostDownloads);
       return;
     }
     if (step.verb == Verb::decline) {

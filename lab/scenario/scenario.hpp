@@ -27,7 +27,7 @@ inline constexpr Ipv6 kInternetIpv6{{0x3f, 0xff, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0
 // A cut that lasts no longer than this is a fade.
 inline constexpr Duration kLongestFade = 150ms;
 
-// Each has a TCP port of its own.
+// With the uploads. Each has a TCP port of its own.
 inline constexpr uint32_t kMostDownloads = 60'000;
 
 // From a daemon's exit in a `restart` until the next is started.
@@ -46,7 +46,8 @@ struct RouterSpec {
   bool up = true;
   // Routers with another pool or key form meshes of their own: a link between unlike routers joins nothing.
   std::optional<Prefix> pool;
-  uint32_t key = 0;  // equal numbers mean equal keys
+  uint32_t key = 0;                       // equal numbers mean equal keys
+  std::optional<uint32_t> provider_kbps;  // of an uplink, each way
 };
 
 struct LinkSpec {
@@ -72,7 +73,7 @@ struct PhoneSpec {
 
 enum class Verb : uint8_t {
   // clang-format off
-  join, roam, leave, flow, download, sleep, decline, stray,  // phones
+  join, roam, leave, flow, download, upload, sleep, decline, stray,  // phones
   cut, mend, degrade,                               // links
   kill, start, pause, resume, clock, disk, bounce, slow, provider, restart,  // routers
   // clang-format on
@@ -135,8 +136,8 @@ struct Step {
   PhoneIndex address_of = kNone;
   Duration dark = 30ms;  // roam
   Duration late{};       // roam, leave, if not silent: the old router hears of it this much later
-  // flow; download; sleep: the phone answers no ARP and sends nothing, but still receives; bounce: the
-  // routers' mesh interfaces are down, and their daemons are told so
+  // flow; download; upload; sleep: the phone answers no ARP and sends nothing, but still receives; bounce:
+  // the routers' mesh interfaces are down, and their daemons are told so
   Duration length{};
   double factor = 1;                 // slow
   Duration offset{};                 // clock

@@ -11,9 +11,9 @@
 namespace tidemesh::lab {
 
 inline constexpr auto kVerbWords = std::to_array<std::string_view>(
-    {"join",   "roam",  "leave", "flow",    "download", "sleep",    "decline",
-     "stray",  "cut",   "mend",  "degrade", "kill",     "start",    "pause",
-     "resume", "clock", "disk",  "bounce",  "slow",     "provider", "restart"});
+    {"join",  "roam", "leave",  "flow",    "download", "upload", "sleep", "decline",
+     "stray", "cut",  "mend",   "degrade", "kill",     "start",  "pause", "resume",
+     "clock", "disk", "bounce", "slow",    "provider", "restart"});
 inline constexpr auto kMakeWords = std::to_array<std::string_view>({"plain", "android", "apple", "linux"});
 inline constexpr auto kByWords = std::to_array<std::string_view>({"reboot", "discover", "static"});
 inline constexpr auto kDiskWords = std::to_array<std::string_view>(
@@ -24,9 +24,12 @@ inline std::string_view word_for(const Step& step) {
       static_cast<size_t>(step.clean && step.verb == Verb::kill ? Verb::restart : step.verb));
 }
 
+// A bulk transfer by TCP.
+constexpr bool transfers(Verb verb) { return verb == Verb::download || verb == Verb::upload; }
+
 // The verb has the key "seconds".
 constexpr bool lasts(Verb verb) {
-  return verb == Verb::flow || verb == Verb::download || verb == Verb::sleep || verb == Verb::bounce;
+  return verb == Verb::flow || transfers(verb) || verb == Verb::sleep || verb == Verb::bounce;
 }
 
 inline double to_seconds(Duration time) { return static_cast<double>(time.count()) / 1e6; }

@@ -26,6 +26,7 @@ Line router_line(const RouterSpec& router) {
   put_unless(line, "uplink", router.uplink, false);
   put_unless(line, "up", router.up, true);
   put_unless(line, "key", router.key, 0U);
+  if (router.provider_kbps) line["provider_kbps"] = *router.provider_kbps;
   if (router.pool) line["pool"] = to_string(*router.pool);
   return line;
 }

@@ -82,8 +82,10 @@ struct Luggage {
       bounds.series(task.series);
       bounds.routers_or_none(task.place, task.connection.outside.uplink);
     }
-    for (const Downloads::Task& task : phone.downloads_.tasks_)
+    for (const Downloads::Task& task : phone.downloads_.tasks_) {
       require(task.download < phone.plan_.downloads.size(), "an unknown download");
+      require(!task.sender || task.sender->sound(), "an absurd upload");
+    }
     const DhcpClient& client = phone.stack_.dhcp_;
     require(client.lease_ || (!client.configured() && client.state_ != DhcpClient::State::rebooting),
             "a phone without its lease");

@@ -71,6 +71,8 @@ class Packer {
       if (value) put(*value);
     } else if constexpr (kIs<T, std::pair>) {
       (*this)(value.first, value.second);
+    } else if constexpr (requires { T::carry(*this, value); }) {
+      T::carry(*this, value);
     } else if constexpr (requires { value.size(); }) {
       if constexpr (requires(T list) { list.clear(); }) put(value.size());
       for (const auto& item : value) put(item);
@@ -133,6 +135,8 @@ class Unpacker {
       value = next<bool>() ? T(next<typename T::value_type>()) : T();
     } else if constexpr (kIs<T, std::pair>) {
       (*this)(value.first, value.second);
+    } else if constexpr (requires { T::carry(*this, value); }) {
+      T::carry(*this, value);
     } else if constexpr (requires { value.clear(); }) {
       value.clear();
       // The list grows only as bytes are read, so a false count takes no memory.

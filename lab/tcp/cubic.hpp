@@ -19,6 +19,14 @@ class Cubic {
   // The last loss was none.
   void undo();
 
+  // For travel.
+  static void carry(auto& pack, auto& cubic) {
+    auto& [segments, threshold, window_before, threshold_before, plateau, epoch, origin, seconds_to_origin,
+           reno_window, round, samples, round_rtt] = cubic;
+    pack(segments, threshold, window_before, threshold_before, plateau, epoch, origin, seconds_to_origin,
+         reno_window, round, samples, round_rtt);
+  }
+
  private:
   double threshold_ = 1e9;
   double window_before_ = 0;

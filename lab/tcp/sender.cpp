@@ -27,6 +27,10 @@ uint32_t Sender::in_flight() const {
   return std::ranges::count_if(sent_, [](const Sent& sent) { return !sent.sacked && !sent.lost; });
 }
 
+bool Sender::sound() const {
+  return sent_.size() <= kWindow && backoffs_ <= kMostBackoffs && (!sent_.empty() || timeout_at_ == kNever);
+}
+
 Duration Sender::timeout() const {
   const Duration base =
       smoothed_rtt_ == 0s ? kFirstTimeout : smoothed_rtt_ + std::max(kLeastMargin, 4 * deviation_);

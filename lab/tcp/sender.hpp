@@ -8,7 +8,7 @@
 
 namespace tidemesh::lab::tcp {
 
-// The internet host's end, which always has more to send. As in Linux, it finds losses by RACK and tail loss
+// The end that always has more to send. As in Linux, it finds losses by RACK and tail loss
 // probes (RFC 8985), slows down by PRR (RFC 6937), and undoes that if timestamps or D-SACK show a mistake.
 class Sender {
  public:
@@ -16,6 +16,21 @@ class Sender {
   // Runs the timer that is due, if any, and returns all that may be sent now.
   std::vector<Segment> poll(Time now);
   Time next_due() const { return std::min({timeout_at_, probe_at_, reorder_at_}); }
+  uint32_t next() const { return unacknowledged_ + static_cast<uint32_t>(sent_.size()); }
+  // Whether one that has come from another machine is safe to run.
+  bool sound() const;
+
+  // For travel. The binding names every member, so a new one cannot be forgotten.
+  static void carry(auto& pack, auto& sender) {
+    auto& [unacknowledged, sent, cubic, state, tell_reduced, round, round_end, smoothed_rtt, deviation,
+           least_rtt, backoffs, timeout_at, probe_at, reorder_at, rack, rack_rtt, highest_delivered,
+           reordering_seen, reorder_steps, widened_in_round, repairs_until_narrow, recovery_point,
+           window_at_loss, prr_delivered, prr_out, first_repeat, needed_repeats] = sender;
+    pack(unacknowledged, sent, cubic, state, tell_reduced, round, round_end, smoothed_rtt, deviation,
+         least_rtt, backoffs, timeout_at, probe_at, reorder_at, rack, rack_rtt, highest_delivered,
+         reordering_seen, reorder_steps, widened_in_round, repairs_until_narrow, recovery_point,
+         window_at_loss, prr_delivered, prr_out, first_repeat, needed_repeats);
+  }
 
  private:
   enum class State : uint8_t { open, reducing, recovery, loss };
@@ -26,7 +41,6 @@ class Sender {
     bool repeated = false;
   };
 
-  uint32_t next() const { return unacknowledged_ + static_cast<uint32_t>(sent_.size()); }
   uint32_t in_flight() const;
   Duration timeout() const;
   uint32_t take_deliveries(Time now, const Segment& ack);

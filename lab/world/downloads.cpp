@@ -43,7 +43,7 @@ bool Downloads::on_packet(const Packet& packet) {
   const auto task = std::ranges::find(tasks_, download_at(plan_, segment->source_port), &Task::download);
   if (task == tasks_.end() || segment->destination_port != task->connection.port) return false;
   if (now() >= task->until) {
-    if (segment->fin) send(*task, {.seq = 1, .ack = segment->seq + 1});
+    if (segment->fin) send(*task, {.seq = segment->ack, .ack = segment->seq + 1});
     if (segment->fin || segment->reset) tasks_.erase(task);
     return false;
   }
@@ -73,6 +73,8 @@ std::optional<uint32_t> Downloads::receive(Task& task, const Packet& packet, con
   // RFC 5961: only the very next number will do.
   if (segment.reset && segment.seq == task.receiver.next) return std::nullopt;
   if (segment.syn) task.receiver.ack_due = now();
+  if (segment.syn && !task.sender && plan_.is_upload(task.download)) task.sender.emplace();
+  if (task.sender && !segment.syn && !segment.reset) task.sender->on_ack(now(), segment);
   if (!segment.has_data) return 0;
   return task.receiver.on_data(now(), segment, packet.ecn() == kCongestionMark) *
          tcp::segment_bytes(packet.v6);
@@ -99,11 +101,13 @@ void Downloads::run() {
       task.remind_at = now();
     if (task.remind_at <= now()) remind(task);
     if (Socket* real = socket(task)) {
-      for (const Buffer& segment : real->take())
-        phone_.stack().send_tcp(plan_.over_ipv6(task.download), segment);
+      for (const Buffer& segment : real->take()) put(task, segment);
       task.look_at = now() + Socket::kLook;
     }
     if (task.receiver.ack_due <= now()) send(task, task.receiver.acknowledge(now()));
+    if (!task.sender || task.state != State::open) continue;
+    for (const tcp::Segment& segment : task.sender->poll(now()))
+      send(task, segment, tcp::segment_bytes(plan_.over_ipv6(task.download)));
   }
 }
 
@@ -112,7 +116,7 @@ void Downloads::remind(Task& task) {
   Socket* real = socket(task);
   if (task.state == State::closing) {
     task.remind_at = now() + kQuickRetry;
-    return send(task, {.ack = task.receiver.next, .fin = true});
+    return send(task, {.seq = task.sender ? task.sender->next() : 0, .ack = task.receiver.next, .fin = true});
   }
   if (task.state == State::open) {
     task.remind_at = now() + Socket::kKeepalive;
@@ -139,15 +143,22 @@ Time Downloads::next_due() const {
   for (const Task& task : tasks_) {
     due = std::min({due, task.remind_at, task.look_at, task.receiver.ack_due});
     if (task.state == State::open) due = std::min(due, task.until);
+    if (task.state == State::open && task.sender) due = std::min(due, task.sender->next_due());
     if (task.address != phone_.stack().address()) due = now();
   }
   return due;
 }
 
-void Downloads::send(const Task& task, tcp::Segment segment) {
+void Downloads::send(const Task& task, tcp::Segment segment, size_t payload) {
   segment.source_port = task.connection.port;
   segment.destination_port = task.connection.host_port;
-  phone_.stack().send_tcp(plan_.over_ipv6(task.download), tcp::encode(segment, 0));
+  put(task, tcp::encode(segment, payload));
+}
+
+// RFC 3168: only data may be marked.
+void Downloads::put(const Task& task, Bytes segment) {
+  const bool ecn = plan_.options.ecn && tcp::decode(segment).value_or(tcp::Segment{}).has_data;
+  phone_.stack().send_tcp(plan_.over_ipv6(task.download), segment, ecn ? kEcnCapable : 0);
 }
 
 }  // namespace tidemesh::lab

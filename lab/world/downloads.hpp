@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tcp/receiver.hpp"
+#include "tcp/sender.hpp"
 #include "world/connection.hpp"
 #include "world/engine.hpp"
 #include "world/wire.hpp"
@@ -16,8 +17,8 @@ inline constexpr uint16_t kFirstDownloadPort = 1024;
 // The position in Plan::downloads of the one that uses that port of the internet host, or kNone.
 uint32_t download_at(const Plan& plan, uint16_t port);
 
-// A phone's end of its downloads. It connects when it has an address, and again if that changes or it is
-// reset. It closes when its time is up.
+// A phone's end of its downloads and uploads. It connects when it has an address, and again if that changes
+// or it is reset. It closes when its time is up.
 class Downloads {
  public:
   Downloads(const Plan& plan, Phone& phone) : plan_(plan), phone_(phone) {}
@@ -43,6 +44,7 @@ class Downloads {
     Time look_at = kNever;  // at a real socket
     uint32_t tries = 0;
     tcp::Receiver receiver;
+    std::optional<tcp::Sender> sender;  // of a modelled upload that has connected
   };
 
   Time now() const;
@@ -52,7 +54,8 @@ class Downloads {
   void connect_again(Task& task, Time when) const;
   void remind(Task& task);
   void note(const Task& task, ConnectionEvent::Kind kind) const;
-  void send(const Task& task, tcp::Segment segment);
+  void send(const Task& task, tcp::Segment segment, size_t payload = 0);
+  void put(const Task& task, Bytes segment);
 
   const Plan& plan_;
   Phone& phone_;

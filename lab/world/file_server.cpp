@@ -12,6 +12,11 @@ uint32_t download_of(const Plan& plan, const Packet& packet) {
   return download_at(plan, ports.u16());
 }
 
+bool is_over(const Shard& shard, uint32_t download) {
+  const Step& step = shard.plan().scenario.steps[shard.plan().downloads[download]];
+  return shard.elapsed() >= step.t + step.length;
+}
+
 }  // namespace
 
 void FileServer::on_wire(const Packet& packet, Bytes frame) {
@@ -36,13 +41,14 @@ void FileServer::on(const letters::ToServer& letter) {
                 .translated = {segment->source_port, segment->destination_port}};
   if (segment->source_port != transfer.port || (segment->syn && transfer.state != State::connecting)) return;
   transfer.uplink = letter.uplink;
+  const bool upload = site_.shard().plan().is_upload(download);
   transfer.header = {.from = kInternetMac,
                      .v6 = packet->v6,
                      .source = kInternetIpv4,
                      .destination = packet->source,
                      .source6 = kInternetIpv6,
                      .destination6 = packet->source6,
-                     .traffic_class = site_.shard().plan().options.ecn ? kEcnCapable : uint8_t{0}};
+                     .traffic_class = site_.shard().plan().options.ecn && !upload ? kEcnCapable : uint8_t{0}};
   // A repeated SYN may try another way.
   if (segment->syn && transfer.translated.outside.uplink != letter.uplink) transfer.translated.outside = {};
   if (transfer.state <= State::open) {
@@ -52,7 +58,22 @@ void FileServer::on(const letters::ToServer& letter) {
   }
   Socket* real = site_.shard().engine().socket(download, Socket::End::host);
   real != nullptr&& transfer.state != State::reset ? real->give(*packet) : answer(download, *segment);
+  if (upload) take_upload(download, *packet, *segment);
   serve(download);
+}
+
+void FileServer::take_upload(uint32_t download, const Packet& packet, const tcp::Segment& segment) {
+  Shard& shard = site_.shard();
+  Transfer& transfer = transfers_.at(download);
+  if (transfer.state != State::open || !segment.has_data || is_over(shard, download)) return;
+  Socket* real = shard.engine().socket(download, Socket::End::host);
+  const uint32_t bytes =
+      real != nullptr ? real->read().value_or(0)
+                      : transfer.receiver.on_data(shard.now(), segment, packet.ecn() == kCongestionMark) *
+                            tcp::segment_bytes(packet.v6);
+  if (bytes > 0)
+    shard.log().deliveries.push_back(
+        {shard.now() - Time{}, site_.index(), shard.plan().downloads[download], bytes});
 }
 
 bool FileServer::keeps_exit(uint32_t download, const Outside& from) {
@@ -100,14 +121,15 @@ void FileServer::on(const letters::ServerWake& wake) {
 void FileServer::serve(uint32_t download) {
   Shard& shard = site_.shard();
   const Step& step = shard.plan().scenario.steps[shard.plan().downloads[download]];
-  if (shard.elapsed() >= step.t + step.length) return;
+  if (is_over(shard, download)) return;
   Transfer& transfer = transfers_.at(download);
   Socket* real = shard.engine().socket(download, Socket::End::host);
   if (transfer.state > State::open || (transfer.state == State::connecting && real == nullptr)) return;
   if (!through_nat(transfer)) transfer.uplink = uplink_for(step.phone, transfer.uplink);
   for (const Buffer& segment : real != nullptr ? real->take() : modelled_segments(download))
     send(transfer, segment);
-  const Time due = real != nullptr ? shard.now() + Socket::kLook : transfer.sender.next_due();
+  const Time due = real != nullptr ? shard.now() + Socket::kLook
+                                   : std::min(transfer.sender.next_due(), transfer.receiver.ack_due);
   if (due >= transfer.armed) return;
   transfer.armed = std::max(due, shard.now());
   site_.post(transfer.armed, letters::ServerWake{download});
@@ -115,11 +137,16 @@ void FileServer::serve(uint32_t download) {
 
 std::vector<Buffer> FileServer::modelled_segments(uint32_t download) {
   Transfer& transfer = transfers_.at(download);
+  const Time now = site_.shard().now();
+  const bool upload = site_.shard().plan().is_upload(download);
+  std::vector<tcp::Segment> due;
+  if (!upload) due = transfer.sender.poll(now);
+  if (transfer.receiver.ack_due <= now) due.push_back(transfer.receiver.acknowledge(now));
   std::vector<Buffer> segments;
-  for (tcp::Segment& segment : transfer.sender.poll(site_.shard().now())) {
+  for (tcp::Segment& segment : due) {
     segment.source_port = kFirstDownloadPort + download;
     segment.destination_port = transfer.port;
-    segments.push_back(tcp::encode(segment, tcp::segment_bytes(transfer.header.v6)));
+    segments.push_back(tcp::encode(segment, upload ? 0 : tcp::segment_bytes(transfer.header.v6)));
   }
   return segments;
 }

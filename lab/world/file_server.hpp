@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "tcp/receiver.hpp"
 #include "tcp/sender.hpp"
 #include "world/connection.hpp"
 #include "world/letter.hpp"
@@ -10,8 +11,8 @@ namespace tidemesh::lab {
 
 class Site;
 
-// The internet host's end of the downloads that one site looks after: those whose phone began there. That
-// router's power has no bearing on it.
+// The internet host's end of the downloads and uploads that one site looks after: those whose phone began
+// there. That router's power has no bearing on it.
 class FileServer {
  public:
   // Each way, between the host and any uplink.
@@ -32,8 +33,9 @@ class FileServer {
     uint16_t port = 0;
     RouterIndex uplink = kNone;
     Time armed = kNever;
-    tcp::Sender sender;
-    Connection translated;  // if it comes through NAT
+    tcp::Sender sender;      // of a download
+    tcp::Receiver receiver;  // of an upload
+    Connection translated;   // if it comes through NAT
     State state = State::connecting;
   };
 
@@ -41,6 +43,7 @@ class FileServer {
   void send(const Transfer& transfer, Bytes segment);
   bool keeps_exit(uint32_t download, const Outside& from);
   void answer(uint32_t download, const tcp::Segment& segment);
+  void take_upload(uint32_t download, const Packet& packet, const tcp::Segment& segment);
   void serve(uint32_t download);
   std::vector<Buffer> modelled_segments(uint32_t download);
   RouterIndex uplink_for(PhoneIndex phone, RouterIndex last) const;

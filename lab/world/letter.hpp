@@ -21,6 +21,8 @@ struct EngineWake { uint32_t token; };
 struct RouterStep { uint32_t step; };  // kNone is the first start
 struct BounceEnd {};
 struct End {};
+// A frame has waited its turn at a provider that has a rate.
+struct Provided { bool outward; Buffer frame; };
 
 struct PhoneWake { PhoneIndex phone; };
 struct Arrival { std::unique_ptr<Phone> phone; };
@@ -51,7 +53,7 @@ struct Letter {
                             letters::RouterStep, letters::BounceEnd, letters::End, letters::PhoneWake,
                             letters::Arrival, letters::Receipt, letters::Progress, letters::Beat,
                             letters::Address, letters::Admit, letters::Begin, letters::Transmission,
-                            letters::AirFree, letters::ToServer, letters::ServerWake>;
+                            letters::AirFree, letters::ToServer, letters::ServerWake, letters::Provided>;
 
   Time at;
   // The writer, and its count of letters. It orders those of one instant the same way however shards are cut.

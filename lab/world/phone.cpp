@@ -99,6 +99,7 @@ void Phone::perform(uint32_t index) {
       prober_.start_flow(index);
       break;
     case Verb::download:
+    case Verb::upload:
       downloads_.start(index);
       break;
     case Verb::stray:

@@ -32,6 +32,7 @@ struct Plan {
   size_t seconds() const { return std::chrono::ceil<Seconds>(end()).count(); }
   // In a dual-stack district every second one of `downloads` uses IPv6.
   bool over_ipv6(uint32_t download) const { return scenario.ipv6 && download % 2 == 1; }
+  bool is_upload(uint32_t download) const { return scenario.steps[downloads[download]].verb == Verb::upload; }
   // Different for each purpose and index.
   uint64_t seed(uint32_t purpose, uint32_t index) const;
 
@@ -44,7 +45,7 @@ struct Plan {
   uint32_t residents = 0;  // at routers that are up, and no more than the pool can serve
   bool faults = false;     // something happens to a link or a router
   std::vector<Script> scripts;
-  std::vector<uint32_t> downloads;       // steps, in order
+  std::vector<uint32_t> downloads;       // steps, in order, with the uploads
   std::vector<uint32_t> lightly_probed;  // steps, in order
   std::vector<std::vector<uint32_t>> router_steps;
 

@@ -42,6 +42,27 @@ void Site::transmit(Port port, Bytes frame) {
     if (bounces_ == 0) radio_.transmit(frame);
     return;
   }
+  if (!queues_at_provider(true, frame)) to_internet(frame);
+}
+
+// A provider that has a rate is a link with no delay, which loses only what its queue has no room for.
+bool Site::queues_at_provider(bool outward, Bytes frame) {
+  const std::optional<uint32_t> kbps = shard_.plan().scenario.routers[index_].provider_kbps;
+  if (!kbps) return false;
+  Random no_chance(0);
+  const Time due =
+      provider_[outward]
+          .send(shard_.now(), {.kbps = *kbps, .delay = 0ms, .jitter = 0ms}, frame.size(), true, no_chance)
+          .arrival;
+  if (due != kNever) post(due, letters::Provided{outward, {frame.begin(), frame.end()}});
+  return true;
+}
+
+void Site::on(letters::Provided& letter) {
+  letter.outward ? to_internet(letter.frame) : receive({Port::wire, kNone, std::move(letter.frame)});
+}
+
+void Site::to_internet(Bytes frame) {
   const auto packet = parse_packet(frame);
   // A wrapping that leaks is lost, so that the checks see it.
   if (!packet || !packet->wrapping.empty() || !shard_.truth().has_provider(index_)) return;
@@ -108,6 +129,10 @@ void Site::on_located(Ipv4 address) {
 }
 
 void Site::on(letters::Frame& frame) {
+  if (frame.port != Port::wire || !queues_at_provider(false, frame.bytes)) receive(frame);
+}
+
+void Site::receive(const letters::Frame& frame) {
   const auto packet = parse_packet(frame.bytes);
   const auto datagram = packet && !packet->link_scoped() ? parse_datagram(*packet) : std::nullopt;
   if (datagram && datagram->traced)

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "world/access_point.hpp"
+#include "world/channel.hpp"
 #include "world/file_server.hpp"
 #include "world/letter.hpp"
 #include "world/phone.hpp"
@@ -36,6 +37,7 @@ class Site {
   void on_probe_arrived(const Datagram& datagram, PhoneIndex stranger, const Outside& from = {});
 
   void on(letters::Frame& frame);
+  void on(letters::Provided& letter);
   void on(letters::Station& station);
   void on(letters::StationTimeout& timeout) { access_point_.on_timeout(timeout.mac); }
   void on(letters::EngineWake& wake);
@@ -51,6 +53,9 @@ class Site {
   void on(letters::Begin& begin);
 
  private:
+  bool queues_at_provider(bool outward, Bytes frame);
+  void to_internet(Bytes frame);
+  void receive(const letters::Frame& frame);
   void on_located(Ipv4 address);
   uint64_t stamp() { return uint64_t{index_} << 40 | letters_written_++; }
 
@@ -62,6 +67,7 @@ class Site {
   uint32_t bounces_ = 0;
   std::set<Ipv4> located_;  // in the warm-up
   Time busy_told_;
+  std::array<Channel, 2> provider_{Channel(0), Channel(1)};  // inward, and outward
   Radio radio_;
   AccessPoint access_point_;
   FileServer server_;

@@ -151,14 +151,21 @@ void Stack::send(const Ipv6& to, const Datagram& datagram, size_t bytes) {
                      datagram, bytes));
 }
 
-void Stack::send_tcp(bool v6, Bytes segment) {
+void Stack::send_tcp(bool v6, Bytes segment, uint8_t traffic_class) {
   if (!dhcp_.configured()) return;
   if (!v6)
-    return route(kInternetIpv4, tcp_frame({.source = address(), .destination = kInternetIpv4}, segment));
+    return route(
+        kInternetIpv4,
+        tcp_frame({.source = address(), .destination = kInternetIpv4, .traffic_class = traffic_class},
+                  segment));
   if (!address6_ || listener_.now() >= expiry6_) return;
-  put(tcp_frame(
-      {.to = router6_, .from = mac_, .v6 = true, .source6 = *address6_, .destination6 = kInternetIpv6},
-      segment));
+  put(tcp_frame({.to = router6_,
+                 .from = mac_,
+                 .v6 = true,
+                 .source6 = *address6_,
+                 .destination6 = kInternetIpv6,
+                 .traffic_class = traffic_class},
+                segment));
 }
 
 void Stack::route(Ipv4 to, Buffer frame) {

@@ -42,7 +42,7 @@ class Stack : DhcpClient::Listener {
   void send(Ipv4 to, const Datagram& datagram, size_t bytes);
   void send(const Ipv6& to, const Datagram& datagram, size_t bytes);
   // To the internet host, and lost likewise.
-  void send_tcp(bool v6, Bytes segment);
+  void send_tcp(bool v6, Bytes segment, uint8_t traffic_class);
 
   void receive(Bytes frame);
   void run();

@@ -44,7 +44,8 @@ TEST(Generate, DrawsTheStatedDistrict) {
 }
 
 TEST(Generate, WritesEveryWorkloadAsAValidFileThatItsSeedRepeats) {
-  for (const char* workload : {"day", "ferry", "rush", "arrivals", "split", "churn", "storm", "demo"}) {
+  for (const char* workload :
+       {"day", "ferry", "rush", "crowd", "arrivals", "split", "churn", "storm", "demo"}) {
     for (const uint32_t routers : {2, 40}) {
       const GenerateOptions options{.workload = workload, .routers = routers, .phones = 90, .ipv6 = true};
       const std::string text = text_of(options);
@@ -95,6 +96,22 @@ TEST(Generate, KeepsARushsDownloadsOnTheMoveBehindEveryUplink) {
   EXPECT_THAT(downloads, AllOf(testing::SizeIs(6), testing::Each(testing::Pair(testing::_, 8))));
   EXPECT_GE(roams, 48 * 10);
   EXPECT_EQ(count(scenario, Verb::flow), 24);
+}
+
+TEST(Generate, KeepsOneInThirtyOfACrowdDownloadingAndOffTheUplinks) {
+  const Scenario scenario = generate({.workload = "crowd", .routers = 300, .provider_kbps = {4000, 9000}});
+  std::map<Verb, std::map<PhoneIndex, Duration>> connected;
+  for (const Step& step : scenario.steps) {
+    if (step.length > 0s) connected[step.verb][step.phone] += step.length;
+    if (step.verb == Verb::roam && connected[Verb::download].contains(step.phone)) {
+      EXPECT_FALSE(scenario.routers[step.to].uplink);
+    }
+  }
+  std::map<int64_t, int> at_once;
+  for (const auto& [phone, sum] : connected[Verb::download]) ++at_once[sum / 59s];
+  EXPECT_THAT(at_once, testing::ElementsAre(testing::Pair(1, 163), testing::Pair(32, 4)));
+  EXPECT_EQ(connected[Verb::upload].size(), 7);
+  EXPECT_EQ(std::ranges::count(scenario.routers, std::optional(9000U), &RouterSpec::provider_kbps), 3);
 }
 
 TEST(Generate, FadesTenLinksASecondOnADay) {

@@ -8,6 +8,7 @@
 #include "sim/machines.hpp"
 #include "sim/table_watch.hpp"
 #include "span/roster.hpp"
+#include "support/line_scenario.hpp"
 
 namespace tidemesh::lab::span {
 namespace {
@@ -77,6 +78,17 @@ TEST(Letters, ThreeWorldsMakeTheSameRecordAsOne) {
   EXPECT_TRUE(pack(record) == pack(Worlds(scenario, 1).run()));
   EXPECT_TRUE(record.warmed_up);
   EXPECT_EQ(three.largest.size(), 7U);
+}
+
+TEST(Letters, AnUploadGoesOnAsBeforeWhenItsPhoneChangesWorlds) {
+  Scenario scenario = line_scenario(3, R"({"t": 0, "do": "roam", "phone": 0, "to": 1}
+{"t": 1, "do": "upload", "phone": 0, "seconds": 4}
+{"t": 2, "do": "roam", "phone": 0, "to": 2})");
+  scenario.routers[0].uplink = true;
+  scenario.length = 5s;
+  const Record record = Worlds(scenario, 3).run();
+  EXPECT_TRUE(pack(record) == pack(Worlds(scenario, 1).run()));
+  EXPECT_GT(record.deliveries.size(), 300);
 }
 
 // Whatever is not refused must be fit to use, which the sanitizers' build watches.
