@@ -39,6 +39,7 @@ def test_a_border_resets_a_connection_whose_translation_it_has_lost(
     district.wait_for_exit(phone, district.borders[0])
     near, far = connect(district.server, SERVER, phone)
     with near, far:
+        district.server.run(f"ip route add blackhole {district.public_address(district.borders[0])}")
         fault(district.borders[0])
         phone.wait_to_ping(SERVER)
         near.settimeout(15)
@@ -59,6 +60,7 @@ def test_an_uplink_that_loses_one_address_keeps_the_connections_of_another(net: 
     kept, kept_far = connect(district.server, SERVER, phone)
     lost, lost_far = connect(district.server, other_server, phone)
     with kept, kept_far, lost, lost_far:
+        district.server.run("ip route add blackhole 203.0.113.1")
         border.run(f"ip address del 203.0.113.1 peer {other_server} dev wan0")
         lost.settimeout(15)
         lost.send(b"?")
