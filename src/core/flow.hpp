@@ -22,6 +22,7 @@ struct Flow {
   Duration idle{};
   State state = State::open;
   bool closing = false;
+  bool opening = false;  // only its SYN has been seen
 
   bool v4() const { return (fingerprint & 1) != 0; }
   bool tcp() const { return (fingerprint & 2) != 0; }
@@ -38,6 +39,7 @@ struct ExitChoice {
   std::array<std::optional<ExitId>, 2> best;  // for a new connection: IPv6, then IPv4
   bool wraps = false;                         // or else every packet follows the default route
   bool holds = false;                         // no guess is sent for an unsure packet
+  std::optional<ExitId> last{};               // for IPv4 flows with no exit, in place of the default route
   bool operator==(const ExitChoice&) const = default;
 };
 

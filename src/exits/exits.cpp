@@ -23,6 +23,8 @@ constexpr Duration kCallResumes = 500ms;
 constexpr Duration kCallPause = 250ms;
 constexpr Duration kCallProven = 1s;
 constexpr Duration kListenEvery = 100ms;
+// A flow that is bound as idle for so long leaves its set.
+constexpr Duration kLapsed = 24h;
 
 template <typename Flows>
 auto* find(Flows& flows, uint32_t fingerprint) {
@@ -176,7 +178,7 @@ void Exits::on_message(RouterId /*from*/, const HandFlows& handed) {
     std::erase_if(ended, [&](const Flow& flow) {
       return flow.idle < context_.now - guest.arrived + 2s || find(handed.flows, flow.fingerprint) != nullptr;
     });
-    for (Flow& flow : ended) flow.idle = 24h;
+    for (Flow& flow : ended) flow.idle = kLapsed;
     if (!ended.empty()) forwarding_.bind_flows(guest.address, ended, false);
   }
   review(guest, heard(handed.flows));
@@ -187,8 +189,7 @@ void Exits::on_message(RouterId /*from*/, const HandFlows& handed) {
 void Exits::on_let_out(Guest& guest, const std::vector<ToldFlow>& flows) {
   std::vector<ToldFlow> news;
   for (const ToldFlow& flow : flows) {
-    const bool may_have_moved =
-        flow.overflow() || flow.state != State::open || (!flow.tcp() && flow.idle > kLately);
+    const bool may_have_moved = flow.overflow() || flow.opening || (!flow.tcp() && flow.idle > kLately);
     (may_have_moved && guest.stale.size() < kMaxFlows ? guest.stale : news).push_back(flow);
   }
   if (!news.empty() || canvass_.done_at(guest.address) <= context_.now) review(guest, std::move(news));
@@ -226,8 +227,12 @@ void Exits::review(Guest& guest, std::vector<ToldFlow> news) {
 
   const std::vector<Flow> before = forwarding_.flows(FlowSide::hosted, guest.address);
   std::vector<Flow> flows = before;
+  for (Flow& flow : flows) {
+    if (outlook_.doubts(flow, guest.arrived)) flow.idle = kLapsed;
+  }
   for (const ToldFlow& flow : news) {
     note_exit(flow);
+    if (outlook_.doubts(flow, guest.arrived)) continue;
     Flow* known = find(flows, flow.fingerprint);
     if (known == nullptr) known = &flows.emplace_back(flow);
     if (outdates(flow, *known)) *known = flow;
@@ -342,12 +347,11 @@ Time Exits::place_unsure(const Guest& guest, std::vector<Flow>& flows) {
   return due;
 }
 
-// A flow that began with no border in reach followed the default route, which may have led to one all the
-// same.
+// A flow that began with no border in reach may have left by one all the same.
 Time Exits::place_strays(Guest& guest, std::vector<Flow>& flows) {
   const std::optional<ExitId> best = outlook_.borders().best(true);
   const std::vector<uint32_t> before = std::exchange(guest.strays, {});
-  const bool answered = canvass_.done_at(guest.address) <= context_.now;
+  const bool answered = std::max(canvass_.done_at(guest.address), outlook_.settles_at()) <= context_.now;
   for (Flow& flow : flows) {
     if (flow.exit || flow.overflow()) continue;
     if (flow.state == State::open && best && outlook_.wraps() && outlook_.binds(flow.v4())) {
@@ -364,7 +368,7 @@ Time Exits::place_strays(Guest& guest, std::vector<Flow>& flows) {
   }
   if (guest.strays.empty()) return kNever;
   canvass_.open(guest.address, Scope::all);
-  return canvass_.done_at(guest.address);
+  return std::max(canvass_.done_at(guest.address), outlook_.settles_at());
 }
 
 // `known` are the flows that a border may have let a guess out for.

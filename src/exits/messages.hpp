@@ -11,7 +11,7 @@ inline constexpr size_t kMaxFlows = 52;
 struct ToldFlow : Flow {
   uint16_t idle_seconds = 0;
   Duration waited{};  // for its exit
-  auto fields() { return std::tie(fingerprint, exit, idle_seconds, state, closing, waited); }
+  auto fields() { return std::tie(fingerprint, exit, idle_seconds, state, closing, opening, waited); }
 };
 
 inline ToldFlow told(const Flow& flow, Duration waited = {}) {

@@ -10,6 +10,10 @@ constexpr Duration kRemembered = 24h;
 // By then a merge has brought every phone's location.
 constexpr Duration kMergeTime = 10s;
 constexpr Duration kRestartTime = 3s;
+// The routes of one merge come this close together. Phones must have a way out within two seconds.
+constexpr Duration kSettleTime = 1s;
+// A phone repeats its SYN after a second, and idle times are known only to a second.
+constexpr Duration kSynRepeated = 2s;
 
 }  // namespace
 
@@ -23,11 +27,20 @@ void Outlook::meet_routers() {
   unmet_.shrink_to_fit();
 }
 
+void Outlook::note_ways_out() {
+  const std::optional<ExitId> best = borders_.best(true);
+  if (best) last_best_ = best;
+  best_since_ = best ? std::min(best_since_, context_.now) : kNever;
+  routed_since_ = borders_.has_default_route() ? std::min(routed_since_, context_.now) : kNever;
+  stranded_ = !best && routed_since_ == kNever && !context_.restarting && binds(true);
+}
+
 bool Outlook::update() {
   meet_routers();
   const Time now = context_.now;
-  bool changed = false;
-  if (borders_.best(true)) last_best_ = borders_.best(true);
+  // The kernel does not say when it adds a flow, and with no way out each must begin its wait.
+  bool changed = stranded_;
+  note_ways_out();
   for (const mesh::Borders::Entry& entry : borders_.all()) {
     if (!entry.anchor) continue;
     Known& known = known_[entry.exit];
@@ -46,19 +59,24 @@ bool Outlook::update() {
   // A few are nearly always missing, and a district with one border should not wrap for them.
   const bool cut_off = !unmet_.empty() && 4 * unmet_.size() >= seats_;
   const bool wraps = known_.size() > 1 || cut_off || std::ranges::any_of(known_, lost);
-  return std::exchange(wraps_, wraps) != wraps || changed;
+  return std::exchange(wraps_, wraps) != wraps || changed || stranded_;
 }
 
 ExitChoice Outlook::choice() const {
-  std::optional<ExitId> best = borders_.best(true);
-  // A restart can hide every border while kernels still forward. A flow that left by the default route then
-  // would not know its exit.
-  const auto last = last_best_ ? known_.find(*last_best_) : known_.end();
-  if (!best && known_.size() > 1 && last != known_.end() && last->second.lost != kNever &&
-      context_.now < last->second.lost + kRestartTime)
-    best = last_best_;
   // In a split nearly every guess is wrong, and they would fill the few links that are left.
-  return {{borders_.best(false), best}, wraps_, divided()};
+  ExitChoice choice{{borders_.best(false), borders_.best(true)}, wraps_, divided()};
+  const auto last = last_best_ ? known_.find(*last_best_) : known_.end();
+  if (choice.best[1] || known_.size() < 2 || last == known_.end() || last->second.lost == kNever)
+    return choice;
+  if (context_.now < last->second.lost + kRestartTime) {
+    // A restart can hide every border while kernels still forward.
+    choice.best[1] = last_best_;
+  } else if (routed_since_ > context_.now - kSettleTime) {
+    // At a merge the default route swings from border to border. One that lasts with none in reach leads
+    // through a stock Babel router.
+    choice.last = last_best_;
+  }
+  return choice;
 }
 
 bool Outlook::hear_of(ExitId exit) {
@@ -86,10 +104,21 @@ bool Outlook::keeps(ExitId exit, bool v4) const {
          (binds(v4, exit) || state(exit) >= state(borders_.best(v4).value_or(exit)));
 }
 
-bool Outlook::divided() const {
-  return binds(true) &&
-         (context_.now < merged_until_ || !unmet_.empty() ||
-          std::ranges::any_of(known_, [](const auto& each) { return each.second.lost != kNever; }));
+bool Outlook::divided() const { return binds(true) && (context_.now < merged_until_ || lacks_border()); }
+
+bool Outlook::lacks_border() const {
+  return !unmet_.empty() ||
+         std::ranges::any_of(known_, [](const auto& each) { return each.second.lost != kNever; });
+}
+
+Time Outlook::settles_at() const {
+  return best_since_ != kNever && lacks_border() ? best_since_ + kSettleTime : Time::min();
+}
+
+bool Outlook::doubts(const Flow& flow, Time arrived) const {
+  if (!flow.opening || flow.overflow() || !flow.exit || !binds(flow.v4())) return false;
+  return !keeps(*flow.exit, flow.v4()) ||
+         (flow.idle > context_.now - arrived + kSynRepeated && lacks_border());
 }
 
 }  // namespace tidemesh::exits

@@ -16,7 +16,7 @@ class Outlook {
         seats_(seats.size()),
         unmet_(seats.begin(), seats.end()) {}
 
-  // The borders have changed. True if that may have changed more than the best exit.
+  // For when the borders change, and every few seconds. True if flows must be judged again.
   bool update();
   // It counts as lost until it is in reach. True if it was unknown.
   bool hear_of(ExitId exit);
@@ -32,6 +32,13 @@ class Outlook {
   bool keeps(ExitId exit, bool v4) const;
   // A phone may have been in another fragment, unseen: some border may be out of reach, or was until lately.
   bool divided() const;
+  // There is no way out for IPv4, and its flows are translated.
+  bool stranded() const { return stranded_; }
+  // Until then, the first border to come back may be followed by the one that a flow with no exit has used.
+  Time settles_at() const;
+  // Only the flow's SYN was seen, and the phone may have repeated it, or may yet, by an exit that nobody here
+  // will hear of. The phone came to this router at `arrived`.
+  bool doubts(const Flow& flow, Time arrived) const;
 
  private:
   struct Known {
@@ -41,6 +48,8 @@ class Outlook {
   };
 
   void meet_routers();
+  void note_ways_out();
+  bool lacks_border() const;
 
   const Context& context_;
   const mesh::Mesh& mesh_;
@@ -51,6 +60,9 @@ class Outlook {
   std::vector<uint32_t> unmet_;
   Time merged_until_ = Time::min();
   std::optional<ExitId> last_best_;  // for IPv4
+  Time best_since_ = kNever;         // there has been one without a break
+  Time routed_since_ = kNever;       // so has a default route, at each update()
+  bool stranded_ = false;
   bool wraps_ = false;
 };
 

@@ -22,8 +22,10 @@ Time Waits::judge(std::span<Flow> flows, const Outlook& outlook, Time now) {
   std::map<uint32_t, Time> still;
   Time next = kNever;
   for (Flow& flow : flows) {
-    const bool lost = flow.exit ? !outlook.keeps(*flow.exit, flow.v4())
-                                : flow.state != Flow::State::open && outlook.wraps();
+    const bool stray = !flow.exit && (flow.state == Flow::State::open || !outlook.wraps());
+    // A stray may have had a way out, along a trail or at another router, and must not hang for ever.
+    const bool lost = stray ? flow.v4() && !flow.overflow() && outlook.stranded()
+                            : !flow.exit || !outlook.keeps(*flow.exit, flow.v4());
     flow.state = Flow::State::open;
     if (!lost) continue;
     const Time since = now - waited(flow.fingerprint, now);
@@ -34,7 +36,8 @@ Time Waits::judge(std::span<Flow> flows, const Outlook& outlook, Time now) {
       continue;
     }
     still[flow.fingerprint] = since;
-    flow.state = now < limit ? Flow::State::waiting : Flow::State::ended;
+    const Flow::State meanwhile = stray ? Flow::State::open : Flow::State::waiting;
+    flow.state = now < limit ? meanwhile : Flow::State::ended;
     // The kernel gives a flow that leaves the overflow the same state.
     if (flow.overflow()) next = std::min(next, now + kOverflowPatience);
     if (now < limit) next = std::min(next, limit);

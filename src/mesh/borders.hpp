@@ -19,8 +19,8 @@ class Borders {
     bool operator==(const Entry&) const = default;
   };
 
-  Borders(Context& context, Mesh& mesh, Standings& standings)
-      : context_(context), mesh_(mesh), standings_(standings) {}
+  Borders(Context& context, const babel::Speaker& speaker, Mesh& mesh, Standings& standings)
+      : context_(context), speaker_(speaker), mesh_(mesh), standings_(standings) {}
 
   // Where a new connection should leave: by state, then preference, then distance. With none, packets follow
   // the default route, which may be a stock Babel router's.
@@ -34,6 +34,9 @@ class Borders {
   // Called from poll() when any answer above has changed.
   void watch(std::function<void()> on_change) { watchers_.push_back(std::move(on_change)); }
 
+  // For IPv4. A trail is none.
+  bool has_default_route() const { return speaker_.default_route(true).metric != babel::kInfinity; }
+
   // Needs no wake-up of its own.
   void poll();
 
@@ -43,6 +46,7 @@ class Borders {
   void correct_distances(bool v4);
 
   Context& context_;
+  const babel::Speaker& speaker_;
   Mesh& mesh_;
   Standings& standings_;
   std::vector<Entry> entries_;

@@ -28,7 +28,7 @@ class Router::Parts final : babel::Speaker::Listener,
   mesh::Mesh mesh;
   mesh::Namesakes namesakes{context, mesh};
   mesh::Standings standings{context, mesh};
-  mesh::Borders borders{context, mesh, standings};
+  mesh::Borders borders{context, speaker, mesh, standings};
   admin::Admin admin;
   access::Server server;
 

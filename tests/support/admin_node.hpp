@@ -14,7 +14,7 @@ class AdminNode final : babel::Speaker::Listener, mesh::Mesh::Listener {
       : speaker(context, *this, entropy),
         mesh(context, speaker, *this),
         standings(context, mesh),
-        borders(context, mesh, standings),
+        borders(context, speaker, mesh, standings),
         admin(context, speaker, mesh, standings, borders),
         context_(context) {
     admin.installation.version = "0.3.0";

@@ -10,8 +10,10 @@ inline std::optional<ExitId> exit_of(__u32 code) {
   return code != 0 ? std::optional(code % kExit) : std::nullopt;
 }
 inline Steering steering_of(const ExitChoice& choice) {
-  return {
-      {exit_code(choice.best[0]), exit_code(choice.best[1])}, choice.wraps ? 1U : 0U, choice.holds ? 1U : 0U};
+  return {{exit_code(choice.best[0]), exit_code(choice.best[1])},
+          choice.wraps ? 1U : 0U,
+          choice.holds ? 1U : 0U,
+          exit_code(choice.last)};
 }
 
 // Turns the core's flows into FlowSets and back, for the daemon and the simulator. Each keeps the sets in its
@@ -51,8 +53,9 @@ class FlowStore : public Forwarding {
 
   static FlowSet::Entry entry_of(const Flow& flow, __u32 beat) {
     const auto idle = static_cast<__u32>(std::min<int64_t>(flow.idle / kBeat, FlowSet::kTcpLife + 1));
-    return {flow.fingerprint, exit_code(flow.exit), beat - idle, static_cast<__u64>(flow.state),
-            flow.closing};
+    const bool only_syn = flow.opening && flow.state == Flow::State::open;
+    return {flow.fingerprint, exit_code(flow.exit), beat - idle,
+            only_syn ? FlowSet::only_syn : static_cast<FlowSet::State>(flow.state), flow.closing};
   }
 
   std::vector<Flow> list(const FlowSet& set) const {
@@ -62,8 +65,8 @@ class FlowStore : public Forwarding {
       for (const FlowSet::Entry& entry : entries) {
         if (!entry.lives(beat)) continue;
         flows.push_back({static_cast<uint32_t>(entry.fingerprint), exit_of(entry.exit),
-                         entry.idle(beat) * kBeat, static_cast<Flow::State>(entry.state),
-                         entry.closing != 0});
+                         entry.idle(beat) * kBeat, static_cast<Flow::State>(entry.plain_state()),
+                         entry.closing != 0, entry.state == FlowSet::only_syn});
       }
     };
     for (const auto& row : set.rows) add(row);

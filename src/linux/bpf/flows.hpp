@@ -14,6 +14,7 @@ struct Steering {
   __u32 best[2];  // the exit for a new connection: IPv6, then IPv4
   __u32 wraps;    // 0 while there is no other exit to mistake for the right one
   __u32 holds;    // an unsure packet goes only to the daemon
+  __u32 last;     // where IPv4 flows go while they have no exit
 };
 
 // What a packet shows of its connection.
@@ -67,7 +68,7 @@ struct FlowSet {
   // The rest of a row is for a handover, which must fit beside what the phone has opened since it came.
   static constexpr __u32 kOpenWays = 14;
 
-  enum State : __u32 { open, waiting, ended };  // as Flow::State
+  enum State : __u32 { open, waiting, ended, only_syn };  // Flow::State, and `open` with Flow::opening
 
   // Read and written whole, since nothing locks it.
   struct Entry {
@@ -77,6 +78,7 @@ struct FlowSet {
     __u64 state : 2;
     __u64 closing : 1;
 
+    __attribute__((always_inline)) __u32 plain_state() const { return static_cast<__u32>(state) % only_syn; }
     __attribute__((always_inline)) __u32 idle(__u32 beat) const { return (beat - used) % kBeats; }
     __attribute__((always_inline)) bool lives(__u32 beat) const {
       const __u32 life = kOtherLife + (fingerprint / kFlowIsTcp & 1) * (kTcpLife - kOtherLife);
@@ -101,7 +103,8 @@ struct FlowSet {
     Entry entry{.fingerprint = fingerprint, .exit = best};
     Entry* place = find(beat, fingerprint);
     if (place != nullptr) {
-      if (role != Role::opening || place->state == open) entry = *place;
+      if (role != Role::opening || place->plain_state() == open) entry = *place;
+      entry.state = entry.plain_state();
     } else {
       Entry& rest = overflow[fingerprint % kFlowKinds];
       const bool overflowed = rest.counts(beat);
@@ -124,9 +127,11 @@ struct FlowSet {
       return {Course::end, 0};
     }
     if (entry.exit == 0 && entry.state == open) entry.exit = best;
+    if (role == Role::opening && entry.fingerprint >= kFlowKinds) entry.state = only_syn;
     *place = after_use(entry, beat, role);
     // Its border's kernel may be at work, though the daemon there does not answer.
     if (entry.exit == 0 && entry.state == waiting) return {best != 0 ? Course::guess : Course::drop, best};
+    if (entry.exit == 0) return {Course::send, steering.last * (fingerprint & kFlowIsV4)};
     return {Course::send, wraps ? static_cast<__u32>(entry.exit) : 0};
   }
 
@@ -139,7 +144,7 @@ struct FlowSet {
     Entry entry{.fingerprint = fingerprint, .exit = kExit};
     if (place != nullptr) entry = *place;
     // A SYN may yet be repeated by another exit.
-    entry.state = role == Role::opening ? waiting : open;
+    entry.state = role == Role::opening ? only_syn : open;
     if (place == nullptr) place = room(beat, fingerprint, kWays);
     if (place == nullptr) place = vacate(beat, fingerprint);
     if (place == nullptr) {
@@ -188,7 +193,7 @@ struct FlowSet {
       const __u32 kind = flow.fingerprint % kFlowKinds;
       Entry rest = overflow[kind];
       if (!rest.counts(beat)) rest = {.fingerprint = kind, .exit = flow.exit};
-      if (!flow.lives(beat) || flow.exit != rest.exit || flow.state != rest.state) continue;
+      if (!flow.lives(beat) || flow.exit != rest.exit || flow.plain_state() != rest.plain_state()) continue;
       overflow[kind] = after_use(rest, beat, Role::middle);
       return &flow;
     }

@@ -59,6 +59,7 @@ void KernelFlows::choose_exits(const ExitChoice& choice) {
   for (const int family : {0, 1}) publish(steering.best[family], wanted.best[family]);
   publish(steering.wraps, wanted.wraps);
   publish(steering.holds, wanted.holds);
+  publish(steering.last, wanted.last);
 }
 
 // The programs remove no set, so the listing cannot lose its place.

@@ -55,6 +55,23 @@ TEST_F(PhonesFlows, AreOnlyGuessedIfTheyMayHaveBegunElsewhere) {
   EXPECT_EQ(send(tcp(2), Role::opening).action, Course::send);
 }
 
+TEST_F(PhonesFlows, GoTowardTheLastBorderWithoutBeingBoundToIt) {
+  steering_ = {.wraps = 1, .last = kWest};
+  EXPECT_EQ(send(udp(1)).exit, kWest);
+  EXPECT_EQ(set_.exit_of(now_, udp(1)), 0);
+  EXPECT_EQ(send(fingerprint_of(true, 17, 1, 1 << 16)).exit, 0);
+}
+
+TEST_F(PhonesFlows, ShowWhetherMoreThanTheirSynWasSeen) {
+  const auto only_syn = [&] { return set_.find(FlowSet::beat_of(now_), tcp(1))->state == FlowSet::only_syn; };
+  send(tcp(1), Role::opening);
+  walk_near(kEast);
+  EXPECT_EQ(send(tcp(1), Role::opening).exit, kWest);
+  EXPECT_TRUE(only_syn());
+  send(tcp(1));
+  EXPECT_FALSE(only_syn());
+}
+
 TEST_F(PhonesFlows, OutlastTwoIdleHoursOrAMinuteHalfClosed) {
   send(tcp(1), Role::opening);
   walk_near(kEast);
