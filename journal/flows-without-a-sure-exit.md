@@ -37,3 +37,8 @@ The lease's expiry, which named the case, played no part. A SYN left by one bord
 Borders already marked a flow of which they had seen only the SYN. Now every set does, and the mark is handed over. Such a record is dropped if its exit is lost, or if some border is out of reach and the SYN came over 2 s before the phone did.
 
 The price: in a split, a phone that is off the air for over 2 s in mid-handshake, and gets the repeated answer before it repeats its SYN, may have that connection wait and be ended.
+
+## What the explorer still finds
+
+Of 1,000 seeds with `--exits`, the same eight failed before and after, all on `connection_kept`. Six were shrunk. Five of those have a router that has restarted or lost power while a border is out of reach.
+In the sixth, a phone whose call is waiting visits a third fragment. Its router cannot tell that from a visit to the call's border, so it counts afresh (`call-waits-afresh-after-a-visit-beyond-a-split`).
