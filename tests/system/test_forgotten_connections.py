@@ -26,6 +26,7 @@ def reboot(border: Router) -> None:
     border.run(*border.program, "--config", border.configure(), "--clean")
     change_address(border)
     border.start()
+    border.daemon.wait_for_output("started as")  # A slow start would use up the phone's early repeats.
 
 
 @pytest.mark.parametrize("borders", [1, 3])

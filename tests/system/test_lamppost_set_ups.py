@@ -52,6 +52,7 @@ def test_phones_reach_each_other_and_the_internet_and_not_the_lan(net: Network, 
     phones = [served_phone(net, router) for router in [lamp, far]]
     for command in SET_UPS[set_up]:
         lamp.run(*command.split(maxsplit=1) if command.startswith("nft") else [command])
+    phones[0].sysctl("net.ipv6.conf.wlan0.accept_ra_mtu", 0)  # or the next advertisement forestalls the error
     lamp.run("ip link set to-far mtu 1400")
     for phone, other in [phones, phones[::-1]]:
         for address in [LAN, LAN6]:

@@ -1,5 +1,7 @@
 """One border, with a VXLAN tunnel to each of as many routers as it may have neighbours."""
 
+import pytest
+
 from rig import BUILD, Network, Router, Transfer, holds_for, wait_for
 from rig.border import SERVER, add_border, add_internet
 
@@ -22,6 +24,7 @@ def tunnel(net: Network, border: Router, lamp: Router, number: int) -> None:
         router.mesh.append(f"tunnel{number}")
 
 
+@pytest.mark.alone
 def test_one_border_serves_255_tunnels_and_refuses_one_more(net: Network) -> None:
     server = add_internet(net)
     border = add_border(net, server)

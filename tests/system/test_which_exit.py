@@ -36,8 +36,8 @@ def test_each_router_names_its_nearest_working_border_and_an_alert_rings_for_the
     server, routers, phone = street(net)
     west, desk = routers[0], routers[2]
     phone.wait_to_ping(SERVER)
-    assert {row["name"]: row["exit_name"] for row in desk.ctl("routers")} == {
-        "west": "west", "r0": "west", "r1": "west", "r2": "east", "r3": "east", "east": "east"}
+    wait_for("the nearest exits", lambda: {row["name"]: row["exit_name"] for row in desk.ctl("routers")} == {
+        "west": "west", "r0": "west", "r1": "west", "r2": "east", "r3": "east", "east": "east"})
     assert way_out(desk, phone) == ["r0", "west"]
     assert "lets it out to the internet" in desk.run(BUILD / "tidemeshctl", "trace", phone.address)
     before = scrape(west, routers[-1])
