@@ -215,7 +215,8 @@ def radio(stage: Stage) -> None:
 
 def system(stage: Stage) -> None:
     """tidemeshd in network namespaces, with real kernels, DHCP clients, babeld, BIRD and hostapd"""
-    stage.pytest(max(CORES, 2), "tests/system", "-m", "not (lab or boot or openwrt or radio or alone)", root=True)
+    stage.pytest(max(CORES, 2), "tests/system", "-m", "not (lab or boot or openwrt or radio or alone)",
+                 root=True)
     stage.pytest(1, "tests/system", "-m", "alone", root=True)
 
 
