@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "capacity/command.hpp"
 #include "checks/checks.hpp"
 #include "explore/explore.hpp"
 #include "procs/lag.hpp"
@@ -101,6 +102,9 @@ int dispatch(int argc, char** argv) {
   CLI::App* explore_command =
       app.add_subcommand("explore", "Simulate random districts and faults, and shrink failures");
   add_explore_options(*explore_command, exploration);
+  SitesOptions sites;
+  CLI::App* sites_command = app.add_subcommand("sites", "Rank the sites for a district's next uplink");
+  add_sites_options(*sites_command, sites);
 
   try {
     app.parse(argc, argv);
@@ -108,6 +112,10 @@ int dispatch(int argc, char** argv) {
     return app.exit(error) == 0 ? 0 : kBadInput;
   }
   if (explore_command->parsed()) return explore(exploration, std::cout) ? 0 : kFailed;
+  if (sites_command->parsed()) {
+    print_sites(std::cout, sites);
+    return 0;
+  }
   if (run.engine == "sim") restart_with_huge_pages(argv);
   if (!generate_command->parsed() && !fail_command->parsed()) return execute(run);
   write_scenario(std::cout, generate_command->parsed()

@@ -1,5 +1,9 @@
 #include "capacity/supply.hpp"
 
+#include <cmath>
+#include <queue>
+#include <tuple>
+
 namespace tidemesh::lab {
 
 Supply supply_of(const Scenario& scenario, const Truth& truth, Verb transfer) {
@@ -13,10 +17,34 @@ Supply supply_of(const Scenario& scenario, const Truth& truth, Verb transfer) {
       const LinkSpec& link = truth.link(index);
       const RouterIndex sender = transfer == Verb::upload ? to : router;
       const double loss = link.loss[link.ends[0] == sender ? 0 : 1];
-      if (truth.usable(index)) arcs.push_back({to, link.kbps * (1 - loss) * kYield});
+      if (truth.usable(index))
+        arcs.push_back(
+            {to, link.kbps * (1 - loss) * kYield, 1 / std::sqrt((1 - link.loss[0]) * (1 - link.loss[1]))});
     }
   }
   return supply;
+}
+
+Supply shortest_paths_of(const Supply& supply) {
+  using Offer = std::tuple<double, RouterIndex, RouterIndex,
+                           double>;  // a path's cost, its end, and its last hop's start and rate
+  std::priority_queue<Offer, std::vector<Offer>, std::greater<>> offers;
+  Supply paths{supply.provider_kbps, std::vector<std::vector<Supply::Arc>>(supply.arcs.size())};
+  for (RouterIndex router = 0; router < supply.arcs.size(); ++router) {
+    if (supply.provider_kbps[router] > 0) offers.emplace(0, router, kNone, 0);
+  }
+  std::vector<bool> reached(supply.arcs.size());
+  while (!offers.empty()) {
+    const auto [cost, router, from, kbps] = offers.top();
+    offers.pop();
+    if (reached[router]) continue;
+    reached[router] = true;
+    if (from != kNone) paths.arcs[from].push_back({router, kbps});
+    for (const Supply::Arc& arc : supply.arcs[router]) {
+      if (!reached[arc.to]) offers.emplace(cost + arc.cost, arc.to, router, arc.kbps);
+    }
+  }
+  return paths;
 }
 
 }  // namespace tidemesh::lab

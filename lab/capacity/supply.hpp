@@ -17,6 +17,7 @@ struct Supply {
   struct Arc {
     RouterIndex to;
     double kbps;
+    double cost = 1;  // the mean attempts for a frame, over both directions
   };
 
   std::vector<double> provider_kbps;   // by router: 0 if it has none, or kUnlimited
@@ -25,5 +26,8 @@ struct Supply {
 
 // `transfer` is Verb::download or Verb::upload.
 Supply supply_of(const Scenario& scenario, const Truth& truth, Verb transfer);
+
+// Keeps only the least costly path to each router from any uplink.
+Supply shortest_paths_of(const Supply& supply);
 
 }  // namespace tidemesh::lab

@@ -7,7 +7,18 @@
 namespace tidemesh::lab {
 
 void draw_district(Scenario& scenario, Shape shape, uint32_t routers, Random& random);
-// Reads a NetJSON NetworkGraph. Throws BadInput.
+
+// What a map says of a router, beyond its RouterSpec.
+struct MapNode {
+  std::string name;  // its label and id, in quotes
+  double phones = 0;
+  bool heard = true;
+};
+
+// Reads a NetJSON NetworkGraph as it is. Throws BadInput.
+std::vector<MapNode> read_netjson(Scenario& scenario, std::istream& in, const std::string& source,
+                                  Random& random);
+// The same, but it makes up the positions and uplinks that a run needs.
 void import_district(Scenario& scenario, const std::string& path, Random& random);
 
 // A radio link of the usual qualities.

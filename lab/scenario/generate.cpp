@@ -79,6 +79,7 @@ std::vector<LinkIndex> wire_to_one_border(Scenario& scenario) {
   std::vector<LinkIndex> wires;
   for (RouterIndex router = 0; router < border; ++router) {
     if (!std::exchange(scenario.routers[router].uplink, false)) continue;
+    scenario.routers[router].provider_kbps.reset();
     wires.push_back(scenario.links.size());
     scenario.links.push_back({.ends = {router, border}, .kbps = 100'000, .jitter = 0ms});
   }

@@ -74,7 +74,9 @@ class Importer {
  public:
   Importer(Scenario& scenario, Random& random) : scenario_(scenario), random_(random) {}
 
-  void read(const json& graph) {
+  std::vector<MapNode> read(std::istream& in) {
+    const json file = json::parse(in);
+    const json& graph = graph_in(file);
     for (const char* key : {"nodes", "links"}) {
       if (!graph.contains(key) || !graph[key].is_array() || graph[key].empty()) {
         throw BadInput(fmt::format("expected a NetJSON NetworkGraph with a list of \"{}\"", key));
@@ -86,6 +88,10 @@ class Importer {
     each(graph, "nodes", &Importer::read_node);
     each(graph, "links", &Importer::read_link);
     if (scenario_.links.empty()) throw BadInput("no working link joins two different nodes");
+    return std::move(nodes_);
+  }
+
+  void make_runnable() {
     refuse_hubs();
     if (placed_ < scenario_.routers.size()) lay_out();
     if (std::ranges::none_of(scenario_.routers, &RouterSpec::uplink)) draw_uplinks(scenario_, random_);
@@ -118,6 +124,13 @@ class Importer {
     const json* uplink = property(node, "uplink");
     if (uplink != nullptr && !uplink->is_boolean()) throw BadInput("\"uplink\" must be true or false");
     router.uplink = uplink != nullptr && *uplink == true;
+    if (const json* kbps = property(node, "provider_kbps"); kbps != nullptr && router.uplink)
+      router.provider_kbps = as_whole(*kbps, "provider_kbps", 1, 100'000'000);
+    const json* label = property(node, "label");
+    nodes_.push_back(
+        {.name = (label != nullptr && *label != node["id"] ? quoted(*label) + ' ' : "") + name(node, "id"),
+         .phones = number_in(node, "phones", 0, 1e9).value_or(0),
+         .heard = !says(node, "state", "unheard")});
     const auto x = number_in(node, "x", -1e9, 1e9), y = number_in(node, "y", -1e9, 1e9);
     const auto lng = number_in(node, "lng", -180, 180), lat = number_in(node, "lat", -90, 90);
     if (x && y) {
@@ -155,6 +168,7 @@ class Importer {
     const std::optional<double> etx = etx_ ? number_in(link, "cost", 0, 1e12) : std::nullopt;
     if (a == b || etx >= kDeadEtx || !pairs_.insert(std::minmax(a, b)).second) return;
     LinkSpec& spec = scenario_.links.emplace_back(draw_link(a, b, random_));
+    spec.kbps = scenario_.link_kbps;
     // "etx_ffeth" gives a cable 0.1.
     if (etx) spec.loss.fill(std::round(1000 - 1000 / std::sqrt(std::max(*etx, 1.0))) / 1000);
     if (const json* kbps = property(link, "kbps")) spec.kbps = as_whole(*kbps, "kbps", 1, 100'000'000);
@@ -190,6 +204,7 @@ class Importer {
 
   Scenario& scenario_;
   Random& random_;
+  std::vector<MapNode> nodes_;
   bool etx_ = false;
   size_t placed_ = 0;
   std::pair<double, double> origin_;
@@ -199,16 +214,29 @@ class Importer {
   std::set<std::pair<RouterIndex, RouterIndex>> pairs_;
 };
 
+auto naming(const std::string& source, auto read) {
+  try {
+    return read();
+  } catch (const std::exception& error) {
+    throw BadInput(fmt::format("{}: {}", source, error.what()));
+  }
+}
+
 }  // namespace
 
+std::vector<MapNode> read_netjson(Scenario& scenario, std::istream& in, const std::string& source,
+                                  Random& random) {
+  return naming(source, [&] { return Importer(scenario, random).read(in); });
+}
+
 void import_district(Scenario& scenario, const std::string& path, Random& random) {
-  std::ifstream in(path);
-  try {
+  naming(path, [&] {
+    std::ifstream in(path);
     if (!in) throw BadInput(std::strerror(errno));
-    Importer(scenario, random).read(graph_in(json::parse(in)));
-  } catch (const std::exception& error) {
-    throw BadInput(fmt::format("{}: {}", path, error.what()));
-  }
+    Importer importer(scenario, random);
+    importer.read(in);
+    importer.make_runnable();
+  });
 }
 
 }  // namespace tidemesh::lab

@@ -122,6 +122,18 @@ def test_the_lab_reads_the_topology(net: Network) -> None:
     assert sum("link" in line for line in lines) == 3
 
 
+def test_the_lab_finds_the_site_for_an_uplink_in_the_topology(net: Network) -> None:
+    routers = net.line(3)
+    net.start(*routers)
+    net.phone("phone", routers[2]).lease()
+    wait_for("two links and the phone", lambda: len((graph := routers[0].ctl("topology"))["links"]) >= 2
+             and any(node["properties"]["phones"] for node in graph["nodes"]))
+    path = routers[0].write("map.json", routers[0].run(BUILD / "tidemeshctl", "topology"))
+    ranking = routers[0].run(BUILD / "tidemesh-lab", "sites", path)
+    best = ranking.partition("One more uplink:")[2].split()
+    assert best[5] == '"r2"', ranking
+
+
 def test_trace_shows_the_path_and_where_it_fails(net: Network) -> None:
     routers = net.line(4)
     net.start(*routers)

@@ -70,7 +70,7 @@ Numbers by_every_cut(const Supply& supply, const Numbers& phones) {
       const bool in = (set >> router & 1) != 0;
       inside[set] += in * phones[router];
       inflow[set] += in * supply.provider_kbps[router];
-      for (const auto [to, kbps] : supply.arcs[router]) inflow[set] += !in * (set >> to & 1) * kbps;
+      for (const auto [to, kbps, cost] : supply.arcs[router]) inflow[set] += !in * (set >> to & 1) * kbps;
     }
   }
   for (uint32_t done = 0; inside[done] < inside.back();) {
