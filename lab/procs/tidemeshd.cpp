@@ -25,16 +25,16 @@ class Conversation {
   int fd() const { return socket_.get(); }
 
   // Takes the lines that have come. Gives false once the connection is over.
-  bool read_lines(const std::function<void(const Json&)>& take) {
+  bool read_lines(const std::function<void(Json)>& take) {
     std::array<char, 65536> block;
     const ssize_t size = read(socket_.get(), block.data(), block.size());
     if (size <= 0) return size < 0 && errno == EAGAIN;
     unread_.append(block.data(), size);
     size_t start = 0;
     for (size_t end = 0; (end = unread_.find('\n', start)) != std::string::npos; start = end + 1) {
-      const Json line = Json::parse(&unread_[start], &unread_[end]);
+      Json line = Json::parse(&unread_[start], &unread_[end]);
       if (line.contains("error")) throw std::runtime_error("tidemeshd refused a request: " + line.dump());
-      take(line);
+      take(std::move(line));
     }
     unread_.erase(0, start);
     return true;
@@ -64,7 +64,7 @@ class Tidemeshd : public Daemon {
 
   Wait listen(const Process& /*process*/, const Report& report) override {
     if (!monitor_) monitor_.emplace(control(), Json{{"command", "monitor"}, {"sample", sample_}});
-    if (monitor_->read_lines([&](const Json& line) { take_event(line, report); }))
+    if (monitor_->read_lines([&](Json line) { take_event(std::move(line), report); }))
       return {.fd = monitor_->fd()};
     monitor_.reset();
     return {.limit = 20ms};
@@ -117,12 +117,13 @@ class Tidemeshd : public Daemon {
     return text;
   }
 
-  void take_event(const Json& line, const Report& report) {
+  void take_event(Json line, const Report& report) {
     if (line.contains("dropped")) throw std::runtime_error("the lab was too slow to read a daemon's events");
     const Time when{std::chrono::round<Duration>(std::chrono::duration<double>(line.at("t").get<double>()))};
     // The daemon may have become ready before the lab connected.
     const bool greeting = line.contains("monitoring");
     if (greeting && (ready_ || line.at("ready") != true)) return;
+    line.emplace("recalled", false);  // for 0.4.0's daemon, which lacks it
     const Event event = greeting ? Event{.kind = EventKind::ready} : line.get<Event>();
     ready_ |= event.kind == EventKind::ready;
     report(when, event);
