@@ -30,3 +30,5 @@ The offers are lower bounds, since only links that were busy or dropping were lo
 | The community maps | Not run, since they are not kept here |
 
 **Test.** `ferry-on-a-full-channel`, expected to fail, has 30 routers on 1.7 Mbit/s. It broke on all of 24 seeds.
+
+**Since then,** [thinner probes](probe-budget.md) let 302, 303 and 306 hold. The test still fails.

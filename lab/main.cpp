@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <iostream>
+#include <nlohmann/json.hpp>
 
 #include "capacity/command.hpp"
 #include "checks/checks.hpp"
@@ -11,6 +12,7 @@
 #include "procs/recovery.hpp"
 #include "realtime/engine.hpp"
 #include "report/report.hpp"
+#include "report/samples.hpp"
 #include "scenario/generate.hpp"
 #include "sim/heap.hpp"
 #include "sim/simulator.hpp"
@@ -85,6 +87,13 @@ int execute(RunCommand& run) {
   return verdict.exit_status();
 }
 
+int print_pooled(std::span<const std::string> folders) {
+  const nlohmann::ordered_json pooled = pool_runs(folders);
+  std::cout << pooled.dump(2) << '\n';
+  if (pooled["void"] == true) return kVoid;
+  return pooled["held"] == true ? 0 : kFailed;
+}
+
 int dispatch(int argc, char** argv) {
   CLI::App app("Generates districts, runs tidemesh in them, and checks its promises.", "tidemesh-lab");
   app.require_subcommand(1);
@@ -105,12 +114,17 @@ int dispatch(int argc, char** argv) {
   SitesOptions sites;
   CLI::App* sites_command = app.add_subcommand("sites", "Rank the sites for a district's next uplink");
   add_sites_options(*sites_command, sites);
+  std::vector<std::string> folders;
+  app.add_subcommand("pool", "Print the figures of several runs' samples together")
+      ->add_option("folders", folders, "Each run's --out")
+      ->required();
 
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kBadInput;
   }
+  if (!folders.empty()) return print_pooled(folders);
   if (explore_command->parsed()) return explore(exploration, std::cout) ? 0 : kFailed;
   if (sites_command->parsed()) {
     print_sites(std::cout, sites);

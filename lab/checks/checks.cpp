@@ -66,9 +66,9 @@ Verdict check(const Scenario& scenario, const Record& record) {
     part(inquiry);
   }
   Verdict& verdict = inquiry.verdict;
-  for (Samples* samples :
-       {&verdict.handover, &verdict.hard_handover, &verdict.handover_floor, &verdict.reroute, &verdict.dhcp,
-        &verdict.lease_known, &verdict.merge, &verdict.merge_sync, &verdict.catch_up, &verdict.loop}) {
+  for (Samples* samples : {&verdict.handover, &verdict.hard_handover, &verdict.handover_floor,
+                           &verdict.reroute, &verdict.light_reroute, &verdict.dhcp, &verdict.lease_known,
+                           &verdict.merge, &verdict.merge_sync, &verdict.catch_up, &verdict.loop}) {
     std::ranges::sort(samples->values);
   }
   measure_roam_rates(scenario, verdict);

@@ -48,6 +48,12 @@ struct Samples {
   std::optional<Duration> percentile(double share) const;
 };
 
+// In probes.
+struct RoamDamage {
+  uint32_t lost = 0;
+  uint32_t doubled = 0;
+};
+
 struct RoamGap {
   Duration t{};
   Duration gap{};
@@ -55,6 +61,7 @@ struct RoamGap {
   RouterIndex from = 0;
   RouterIndex to = 0;
   bool hard = false;
+  RoamDamage damage;  // unless it is hard
 };
 
 // Two phones held one address.
@@ -131,6 +138,7 @@ struct Verdict {
 
   Samples handover, hard_handover, handover_floor, reroute, dhcp, lease_known, merge, merge_sync, catch_up,
       loop;
+  Samples light_reroute;  // of background series, which round it to 50 ms
 
   Service service;
   ControlShare control_share;

@@ -65,6 +65,8 @@ class FlowWatch {
   // The longest run of lost probes that begins in that time, if the flow went on for long enough to tell.
   void sample(Duration from, Duration to) {
     const auto& probes = series_.probes;
+    Verdict& verdict = inquiry_.verdict;
+    Samples& outages = series_.kind == Series::Kind::background ? verdict.light_reroute : verdict.reroute;
     Duration longest{};
     auto probe = std::ranges::lower_bound(probes, from, {}, &Probe::sent);
     for (; probe != probes.end() && probe->sent <= to; ++probe) {
@@ -72,11 +74,11 @@ class FlowWatch {
       probe = std::find_if(probe, probes.end(), [](const Probe& one) { return one.arrived != kLost; });
       if (probe == probes.end()) {
         if (probes.back().sent - began < kReachLimit) break;
-        return inquiry_.verdict.reroute.add(kLost);
+        return outages.add(kLost);
       }
       longest = std::max(longest, probe->sent - began);
     }
-    if (probe != probes.end()) inquiry_.verdict.reroute.add(longest);
+    if (probe != probes.end()) outages.add(longest);
   }
 
   // A flow to the internet may go on through another uplink, unless NAT ties it to one.

@@ -99,6 +99,7 @@ void measure_handovers(Inquiry& inquiry) {
     if (roam.hard) continue;
     verdict.handover_floor.add(2 * truth.least_delay(roam.from, roam.to).value_or(0s));
     const RoamDamage damage = roam_damage(series->probes, *std::prev(stay), *stay);
+    verdict.roams.back().damage = damage;
     lost.push_back(damage.lost);
     doubled.push_back(damage.doubled);
   }

@@ -11,11 +11,6 @@ const Stay* stay_of_roam(const Inquiry& inquiry, const Series& series);
 // If the phone moves on within 2 s without one, it is the time that it waited.
 Duration handover_gap(std::span<const Probe> probes, const Stay& stay);
 
-struct RoamDamage {
-  uint32_t lost = 0;
-  uint32_t doubled = 0;
-};
-
 // Of the probes that were due from the end of `before` until a second into `stay`. Those that faded on a link
 // are left out.
 RoamDamage roam_damage(std::span<const Probe> probes, const Stay& before, const Stay& stay);

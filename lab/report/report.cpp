@@ -9,25 +9,16 @@
 
 #include "html/page.hpp"
 #include "report/history.hpp"
+#include "report/samples.hpp"
 #include "scenario/words.hpp"
 
 namespace tidemesh::lab {
 namespace {
 
 using Json = nlohmann::ordered_json;
+using lab::json_of;
 
-constexpr double kInfinite = 1e9;
 constexpr size_t kSlowestRoams = 20;
-
-double milliseconds(Duration time) { return time == kLost ? kInfinite : to_ms(time); }
-
-Json json_of(const Samples& samples) {
-  const auto at = [&](double share) {
-    const auto value = samples.percentile(share);
-    return value ? Json(milliseconds(*value)) : Json();
-  };
-  return {{"samples", samples.values.size()}, {"p50", at(0.5)}, {"p99", at(0.99)}, {"max", at(1)}};
-}
 
 Json json_of(const std::optional<Spread>& spread) {
   return spread ? Json{{"mean", spread->mean}, {"max", spread->max}} : Json();
@@ -105,6 +96,7 @@ void add_figures(Json& report, const Scenario& scenario, const Verdict& verdict)
   add_service(report, verdict.service);
 
   report["reroute_ms"] = json_of(verdict.reroute);
+  report["light_reroute_ms"] = json_of(verdict.light_reroute);
   report["dhcp_ms"] = json_of(verdict.dhcp);
   report["lease_known_ms"] = json_of(verdict.lease_known);
   report["merge_ms"] = json_of(verdict.merge);
@@ -222,6 +214,7 @@ void write_report(const std::string& folder, const Scenario& scenario, const Rec
   write_file(folder + "/report.json", [&](std::ostream& out) {
     out << report.dump(2, ' ', false, Json::error_handler_t::replace) << '\n';
   });
+  write_file(folder + "/samples.json", [&](std::ostream& out) { out << samples_of(verdict) << '\n'; });
   write_file(folder + "/history.jsonl", [&](std::ostream& out) { write_history(out, scenario, record); });
   write_file(folder + "/report.html",
              [&](std::ostream& out) { write_page(out, scenario, record, verdict, report); });

@@ -89,14 +89,15 @@ void print_times(std::ostream& out, const Scenario& scenario, const Verdict& ver
                  fmt::format("{} samples, median {}{}", samples.values.size(),
                              text_of(samples.percentile(0.5)), more));
   };
-  row("every roam p99", verdict.service.all_handover, 0.99, storm ? 100ms : 50ms);
+  row("every roam p99", verdict.service.all_handover, 0.99, storm ? 50ms : 35ms);
+  row("every roam p99.9", verdict.service.all_handover, 0.999, 250ms);
   row("handover p99", verdict.handover, 0.99, scenario.name == "ferry" ? 30ms : 50ms,
       ", floor " + text_of(verdict.handover_floor.percentile(0.99)));
-  row("hard handover p99", verdict.hard_handover, 0.99, 400ms);
+  row("hard handover p99", verdict.hard_handover, 0.99, 250ms);
   row("download stall p99", verdict.service.download_stall, 0.99, 120ms);
   if (!verdict.service.download_kbps.empty())
     row("call's delay a hop, p99", verdict.service.call_hop, 0.99, 30ms);
-  row("reroute p99", verdict.reroute, 0.99, storm ? 250ms : 100ms);
+  row("reroute p99", verdict.reroute, 0.99, storm ? 150ms : 100ms);
   row("restart, max", verdict.service.restart, 1, 50ms);
   row("DHCP p99", verdict.dhcp, 0.99, 250ms);
   row("lease known, max", verdict.lease_known, 1, 2500ms);

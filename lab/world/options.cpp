@@ -60,8 +60,12 @@ void add_run_options(CLI::App& command, RunOptions& options) {
   add_seconds(command, "--tail", options.tail, "Seconds for deadlines to pass after the end");
   command
       .add_option("--full-probes", options.full_probes,
-                  "Sampled roams at a time, for each uplink, whose probes do not slow once they arrive")
+                  "The probes' budget: series of 100 a second, for each 2 Mbit/s of a link")
       ->capture_default_str();
+  command
+      .add_option("--reroute-probes", options.reroute_probes,
+                  "Series across each link or router that fails (20; none with under 100 routers)")
+      ->check(CLI::Range(0, 1000));
   // Halves a download's median stall at a roam, from 161 to 76 ms. Off because a district cannot choose it
   // for its phones; turn it on to see those that use it (journal/replay.md).
   command.add_flag("--ecn", options.ecn, "Downloads use explicit congestion notification");

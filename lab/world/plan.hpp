@@ -1,21 +1,30 @@
 #pragma once
 
+#include "world/budget.hpp"
 #include "world/world.hpp"
 
 namespace tidemesh::lab {
 
 // What is worked out before a run. Every shard reads it, and none writes it.
 struct Plan {
-  // A time in which a phone is probed closely, because its router's daemon restarts.
+  // A time in which a phone is probed closely, because its router's daemon restarts or its path is to fail.
   struct Vigil {
     Duration from;
-    Duration until;
+    Duration until;  // a reroute's goes on from then until a probe arrives
+    Series::Kind kind = Series::Kind::restart;
+    RouterIndex place = kNone;  // where its probes come from; kNone is the internet, both ways
+  };
+  // A sampled roam.
+  struct Handover {
+    uint32_t step;
+    RouterIndex place;  // where its probes come from; kNone is the internet
+    uint32_t hops;      // that they are likely to take
   };
   // A phone's part in the scenario. Steps are positions in Scenario::steps, in order.
   struct Script {
-    std::vector<uint32_t> steps;      // with the flows in which it is the peer
-    std::vector<uint32_t> moves;      // its joins, roams and leaves
-    std::vector<uint32_t> handovers;  // its sampled roams
+    std::vector<uint32_t> steps;  // with the flows in which it is the peer
+    std::vector<uint32_t> moves;  // its joins, roams and leaves
+    std::vector<Handover> handovers;
     std::vector<Vigil> vigils;
     bool background = false;  // it has a background flow
   };
@@ -52,8 +61,8 @@ struct Plan {
  private:
   size_t moves_made(PhoneIndex phone, Duration t) const;
   void read_steps();
-  void choose_handovers();
-  void spare_uplinks(const std::vector<uint32_t>& sampled);
+  std::vector<uint32_t> sample_roams() const;
+  void plan_handovers(ProbeBudget& budget);
   void choose_background();
   void choose_vigils();
   void keep_vigil(RouterIndex router, Vigil vigil, size_t most, std::vector<Duration>& ends);

@@ -15,10 +15,16 @@ using End = Series::End;
 constexpr Duration kLeadFromAfar = 450ms;
 constexpr Duration kLeadFromUplink = 50ms;
 // Shared air cannot spare the probes of a longer lead than their journey needs.
-constexpr Duration kLeadPerHop = 8ms;
+constexpr Duration kLeadPerHop = 5ms;
 constexpr Duration kLongestLead = 600ms;  // before the association
 constexpr Duration kCloseWatch = 100ms;   // after it
 constexpr Duration kSilence = 200ms;
+// After one loss, the next probe must still come within kSilence. On shared air a long pause follows a probe
+// that is known to have arrived, and a short one follows that unless the next arrives too.
+constexpr Duration kLightInterval = 50ms;
+constexpr Duration kAirInterval = 80ms;
+constexpr Duration kLongPause = 140ms;
+constexpr Duration kShortPause = 35ms;
 constexpr Duration kSteady = 1050ms;
 constexpr Duration kArrivalDelay = 300ms;
 constexpr Duration kPromise = 2s;
@@ -47,18 +53,29 @@ Prober::Task& Prober::add(Kind kind, End end, bool upstream, uint32_t step, Time
 void Prober::on_begin() {
   const Time origin = phone_.site().shard().when(0s);
   if (phone_.associated() && phone_.stack().dhcp().configured()) plan_stay(origin);
-  for (const Plan::Vigil& vigil : plan_.scripts[phone_.index()].vigils) {
-    for (const bool upstream : {false, true}) {
-      Task& task = add(Kind::restart, End::internet, upstream, kNone, origin + vigil.from);
-      task.until = std::min(task.until, origin + vigil.until);
-    }
-  }
+  for (const Plan::Vigil& vigil : plan_.scripts[phone_.index()].vigils) start_vigil(vigil);
   if (!plan_.scripts[phone_.index()].background) return;
   const Time first = origin + phone_.random().between(0ms, 50ms);
   const bool by_uplink =
       phone_.site().shard().truth().nearest_uplink(here()) != kNone && phone_.random().chance(0.5);
   add(Kind::background, by_uplink ? End::internet : End::place, false, kNone, first);
   if (by_uplink) add(Kind::background, End::internet, true, kNone, first);
+}
+
+void Prober::start_vigil(const Plan::Vigil& vigil) {
+  const Time origin = phone_.site().shard().when(0s);
+  const End end = vigil.place == kNone ? End::internet : End::place;
+  for (const bool upstream : {false, true}) {
+    if (upstream && end == End::place) continue;
+    Task& task = add(vigil.kind, end, upstream, kNone, origin + vigil.from);
+    task.place = vigil.place;
+    if (vigil.kind == Kind::restart) {
+      task.until = std::min(task.until, origin + vigil.until);
+    } else {
+      task.since = origin + vigil.until;
+      task.next += phone_.random().between(0ms, kCloseInterval);
+    }
+  }
 }
 
 void Prober::start_flow(uint32_t step) {
@@ -79,22 +96,21 @@ void Prober::start_flow(uint32_t step) {
 Time Prober::next_handover() const {
   const auto& roams = plan_.scripts[phone_.index()].handovers;
   if (handovers_begun_ == roams.size()) return kNever;
-  return phone_.site().shard().when(plan_.scenario.steps[roams[handovers_begun_]].t - kLeadFromAfar);
+  return phone_.site().shard().when(plan_.scenario.steps[roams[handovers_begun_].step].t - kLeadFromAfar);
 }
 
-void Prober::start_handover(uint32_t step) {
-  const bool by_uplink =
-      phone_.site().shard().truth().nearest_uplink(plan_.scenario.steps[step].to) != kNone &&
-      !phone_.random().chance(0.2);
+void Prober::start_handover(const Plan::Handover& handover) {
+  const uint32_t step = handover.step;
+  const bool by_uplink = handover.place == kNone &&
+                         phone_.site().shard().truth().nearest_uplink(plan_.scenario.steps[step].to) != kNone;
   // The ticks must not keep step with the association, or gaps would all be rounded alike.
   const Time roam = phone_.site().shard().when(plan_.scenario.steps[step].t);
   Task& task = add(Kind::handover, by_uplink ? End::internet : End::place, false, step, now());
   Duration lead = by_uplink ? kLeadFromUplink : kLeadFromAfar;
-  if (plan_.scenario.channel_kbps && !by_uplink && source_for(task) != kNone) {
-    const uint32_t hops = phone_.site().shard().truth().hops(task.place, plan_.scenario.steps[step].to);
-    lead = std::min(lead, kLeadFromUplink + kLeadPerHop * hops);
-  }
-  task.next = std::max(now(), roam - lead) + phone_.random().between(0ms, 10ms);
+  if (spares_air(step)) lead = std::min(lead, kCloseInterval + kLeadPerHop * handover.hops);
+  if (plan_.scenario.channel_kbps) lead = std::min(lead, kLeadFromUplink + kLeadPerHop * handover.hops);
+  task.place = handover.place;
+  task.next = std::max(now(), roam - lead) + phone_.random().between(0ms, kCloseInterval);
   if (through_nat(task)) open_connection();
 }
 
@@ -159,14 +175,25 @@ void Prober::on_address_changed() {
 void Prober::on_arrived(ProbeId probe, RouterIndex uplink) {
   if (uplink != kNone) uplink_ = uplink;
   const auto task = std::ranges::find(tasks_, probe.series, &Task::number);
-  if (task == tasks_.end() || task->series.stream() || task->since == kNever) return;
+  if (task == tasks_.end() || task->since == kNever) return;
+  if (task->series.stream() && (task->series.kind != Kind::reroute || now() < task->since)) return;
   if (task->series.kind == Kind::handover) {
-    if (task->last_arrival == kNever || now() - task->last_arrival > kSilence) task->steady_since = now();
-    task->last_arrival = now();
-    task->next = std::min(task->next, now() + light_interval());
-    if (now() - task->steady_since < kSteady) return;
+    on_handover_probe(*task, probe.number);
+    // On full air, waiting for every slow roam to have a steady second would keep it full.
+    const bool overdue = spares_air(task->series.step) && now() - task->since > kPromise + kSteady;
+    if (now() - task->steady_since < kSteady && !overdue) return;
   }
   tasks_.erase(task);
+}
+
+void Prober::on_handover_probe(Task& task, uint32_t number) {
+  if (task.last_arrival == kNever || now() - task.last_arrival > kSilence) task.steady_since = now();
+  task.last_arrival = now();
+  if (!spares_air(task.series.step)) {
+    task.next = std::min(task.next, now() + kLightInterval);
+  } else if (number + 1 == task.sent) {
+    task.next = std::max(now(), task.sent_at + kLongPause);
+  }
 }
 
 // The first try that gets through is the connection. After a reset the program connects again at once.
@@ -267,33 +294,39 @@ void Prober::run() {
       task.series.upstream ? send_upstream(task) : send_downstream(task);
     }
     task.next = std::max(task.next + interval(task), now() + 1us);
+    task.sent_at = now();
   }
   std::erase_if(tasks_, [](const Task& task) { return task.next >= task.until; });
   if (std::exchange(wants_connection_, false)) open_connection();
 }
 
-// After one loss, the next probe must still come within kSilence.
-Duration Prober::light_interval() const { return plan_.scenario.channel_kbps ? 80ms : 50ms; }
+bool Prober::light(uint32_t roam) const { return std::ranges::binary_search(plan_.lightly_probed, roam); }
+
+bool Prober::spares_air(uint32_t roam) const { return plan_.scenario.channel_kbps && light(roam); }
 
 Duration Prober::interval(const Task& task) const {
   const Series& series = task.series;
   if (series.kind == Kind::flow) return from_seconds(1 / plan_.scenario.steps[series.step].pps);
-  if (series.kind == Kind::background) return 50ms;
-  if (series.kind == Kind::restart) return 10ms;
+  // With no fault it has no reroute to time, and five a second still show every outage that breaks the
+  // promise.
+  if (series.kind == Kind::background) return plan_.scenario.channel_kbps && !plan_.faults ? 200ms : 50ms;
+  if (series.kind == Kind::restart) return kCloseInterval;
   Duration waited = now() - task.since;
+  if (series.kind == Kind::reroute && waited < kPromise) return kCloseInterval;
   if (series.kind == Kind::handover) {
-    const bool light = std::ranges::binary_search(plan_.lightly_probed, series.step);
     // On shared air, probing a slow roam closely would make the roams around it slow too.
-    if (light && plan_.scenario.channel_kbps && task.since != kNever && waited > kCloseWatch &&
-        waited < kPromise)
-      return light_interval();
+    if (spares_air(series.step) && task.since != kNever) {
+      if (task.last_arrival != kNever && now() - task.last_arrival < kSilence)
+        return now() - task.sent_at >= kLongPause ? kShortPause : kAirInterval;
+      if (waited > kCloseWatch && waited < kPromise) return kAirInterval;
+    }
     // Two lost in a row may be the start of a silence, whose end must be timed closely.
     if (task.last_arrival != kNever && now() - task.last_arrival < 120ms)
-      return light ? light_interval() : 10ms;
+      return light(series.step) ? kLightInterval : kCloseInterval;
     const Step& roam = plan_.scenario.steps[series.step];
     if (task.since == kNever) waited = phone_.site().shard().elapsed() - roam.t - roam.dark;
     // Probes for a phone that stays off the air would only fill the links.
-    if (waited < kPromise) return std::max<Duration>(10ms, -waited - kLongestLead);
+    if (waited < kPromise) return std::max(kCloseInterval, -waited - kLongestLead);
   }
   if (waited < 3s) return 200ms;
   return waited < 15s ? 500ms : 2s;
@@ -415,7 +448,8 @@ Datagram Prober::record(Task& task, Time when, RouterIndex from, PhoneIndex rece
     log.opened.push_back({task.number, task.series});
   }
   const bool traced = (task.series.stream() || plan_.faults) && task.trace_at <= when;
-  if (traced) task.trace_at = when + (task.series.stream() ? kTraceInterval : kShortTraceInterval);
+  const bool lasting = task.series.stream() && task.series.kind != Kind::reroute;
+  if (traced) task.trace_at = when + (lasting ? kTraceInterval : kShortTraceInterval);
   const ProbeId id{phone_.index(), task.number, task.sent++};
   const Ipv4 address = phone_.stack().address();
   const bool off_prefix =

@@ -2,11 +2,11 @@
 
 #include "world/connection.hpp"
 #include "world/datagram.hpp"
+#include "world/plan.hpp"
 #include "world/record.hpp"
 
 namespace tidemesh::lab {
 
-struct Plan;
 class Phone;
 
 // Sends one phone's series of probes, as Series describes them. It travels with the phone and has downstream
@@ -48,6 +48,7 @@ class Prober {
     Connection connection;   // if it goes through NAT
     uint32_t first_try = 0;  // the number of its first probe since it last had to connect
     Time waited_at;
+    Time sent_at;
 
     void connect_again() {
       connection = {};
@@ -59,11 +60,14 @@ class Prober {
   RouterIndex here() const;
   Time next_handover() const;
   Task& add(Series::Kind kind, Series::End end, bool upstream, uint32_t step, Time first);
-  void start_handover(uint32_t step);
+  void start_handover(const Plan::Handover& handover);
+  void start_vigil(const Plan::Vigil& vigil);
   void start_arrival();
   void start_stay();
   void plan_stay(Time earliest);
-  Duration light_interval() const;
+  bool light(uint32_t roam) const;
+  bool spares_air(uint32_t roam) const;
+  void on_handover_probe(Task& task, uint32_t number);
   Duration interval(const Task& task) const;
 
   void send_downstream(Task& task);

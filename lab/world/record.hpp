@@ -74,6 +74,7 @@ struct Series {
     flow,        // one direction of a `flow` step. Between two phones, each has an upstream series.
     background,  // 20 a second for the whole run, for reroute_ms
     restart,     // every 10 ms, while the daemon of the phone's router restarts
+    reroute,     // every 10 ms, across a link or router as it fails
   };
   enum class End : uint8_t {
     internet,  // through an uplink
@@ -91,7 +92,8 @@ struct Series {
   PhoneIndex peer = kNone;  // if the end is a phone
   std::vector<Probe> probes;
 
-  bool stream() const { return kind == Kind::flow || kind == Kind::background || kind == Kind::restart; }
+  // It goes on whether or not its probes arrive, and wherever its phone goes.
+  bool stream() const { return kind >= Kind::flow; }
 };
 
 // The routers that one probe passed. If it was lost on a link, the last is the one that it was sent to. A
@@ -232,7 +234,7 @@ struct Record {
 
   // Routers' events and dumps cover only the addresses whose value is a multiple of this.
   uint32_t sample = 1;
-  size_t lightly_probed = 0;  // sampled roams beyond RunOptions::full_probes
+  size_t lightly_probed = 0;  // sampled roams beyond the ProbeBudget
   bool sampled(Ipv4 address) const { return address.value % sample == 0; }
 
   // These five are in order of time.

@@ -21,14 +21,14 @@ struct RunOptions {
   std::string out;       // the folder for the report, which exists; empty if there is no report
   uint32_t threads = 0;  // 0: the engine decides
   RouteMode routes = RouteMode::anchored;
-  uint32_t sample = 0;          // Record::sample; 0: from the size of the scenario
-  uint32_t admit_per_s = 2000;  // residents that join each second of the warm-up
-  Duration settle = 2s;         // for the routes to converge, once every router is ready
-  Duration tail = 12s;          // after the scenario's end
-  // The most sampled roams at a time that one uplink probes every 10 ms even after they are reached.
-  uint32_t full_probes = 20;
-  bool ecn = false;       // downloads take routers' marks of congestion
-  bool progress = false;  // on standard error
+  uint32_t sample = 0;                     // Record::sample; 0: from the size of the scenario
+  uint32_t admit_per_s = 2000;             // residents that join each second of the warm-up
+  Duration settle = 2s;                    // for the routes to converge, once every router is ready
+  Duration tail = 12s;                     // after the scenario's end
+  uint32_t full_probes = 20;               // the ProbeBudget
+  std::optional<uint32_t> reroute_probes;  // series across each fault; by the district's size
+  bool ecn = false;                        // downloads take routers' marks of congestion
+  bool progress = false;                   // on standard error
   // Print all that happens at this router, to this phone, or to this address. They are the file's numbers.
   std::optional<uint64_t> trace_router;
   std::optional<uint64_t> trace_phone;

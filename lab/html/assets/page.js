@@ -18,6 +18,7 @@ const TIMINGS = {
   call_delay_ms: "A call's delay, one way",
   call_hop_ms: "A call's delay, for each hop",
   reroute_ms: "Outage when a path changes",
+  light_reroute_ms: "The same, for a light flow",
   restart_ms: "Outage when a daemon restarts",
   dhcp_ms: "DISCOVER to ACK",
   lease_known_ms: "ACK until the fragment knows",

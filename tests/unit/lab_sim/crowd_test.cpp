@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "checks/checks.hpp"
+#include "scenario/generate.hpp"
 #include "sim/simulator.hpp"
 
 namespace tidemesh::lab {
@@ -27,6 +28,14 @@ TEST(Crowd, ThatBorrowsFromAfarLeavesRoomForTheFlood) {
   EXPECT_TRUE(verdict.violations.empty()) << verdict.violations.front().detail;
   EXPECT_TRUE(verdict.duplicates.empty());
   EXPECT_LT(verdict.control_share.worst, 0.5);
+}
+
+TEST(Crowd, OnASharedChannelIsNotCutOffByTheLabsOwnProbes) {
+  const Scenario ferry = generate(
+      {.workload = "ferry", .routers = 30, .phones = 1500, .seconds = 20, .seed = 3, .channel_kbps = 3500});
+  const Verdict verdict = check(ferry, simulate(ferry, {.threads = 1}));
+  EXPECT_GE(verdict.roams.size(), 0.99 * verdict.seen.at("roams"));
+  EXPECT_TRUE(verdict.violations.empty()) << verdict.violations.front().detail;
 }
 
 }  // namespace

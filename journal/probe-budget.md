@@ -1,0 +1,46 @@
+# A budget for the lab's probes
+
+**The problem.** The lab measured two things badly. A storm gave under 100 reroute samples, so its p99 was its maximum, and background probes rounded them to 50 ms. On a shared channel
+[the probes filled the air](bug-k22-full-channel.md), and broke the promise that they were checking. The only budget was a count of roams for each uplink.
+
+All runs are in the simulator. "Before" is 27c2bcd5.
+
+## Shared air
+
+`ferry --routers 120 --channel-kbps 6000`. Cells are violations of `roam_reached`, and the p99 over every roam.
+
+| Probes | Seed 302 | 303 | 306 |
+|---|---|---|---|
+| Before | 435; never | 529; never | 1,329; never |
+| A budget for each link and each router's air. Beyond it, a short lead, and 140 ms between probes that arrive. | 0; 1,160 ms | 362; never | 1,043; never |
+| **That, with three more savings** | 0; 27 ms | 0; 41 ms | 0; 110 ms |
+
+The three were not timed apart. Background series go at 5 a second when there is no fault to time. The second half of the sample is drawn outside the busiest 30 s while there are roams there. A roam that is 3 s overdue
+ends at its next arrival: before, it was probed until it had a steady second, which full air never gave, so the overload fed itself.
+
+We had guessed that the budget would be enough. It cannot be, since it only withholds extra probes. On seed 306 a mean probe from an uplink takes 755 µs of the busiest router's air, so 1,300 a second fill it, and the least
+probing of 2,000 roams comes to about half of that. Its 110 ms is probably still partly the lab's doing.
+
+| Option | Verdict |
+|---|---|
+| Sample fewer roams, or only those that fit | Not built. It would leave out the crowd's roams, which are the subject. |
+| Slow the probes when queues grow, during the run | Not built. A worse router would get an easier test. A plan made from the scenario is the same for every router. |
+| A fixed 180 ms between probes | Not built. One loss by chance would read as a silence of 360 ms. |
+
+`ferry-on-a-full-channel` has 30 routers on 1.7 Mbit/s, and still breaks on two of three seeds, where control alone takes over 70% of the busiest air. At 2.5 and 3.5 Mbit/s all three seeds now hold; one broke before.
+
+## Reroutes
+
+Probing all background series every 10 ms would mend the rounding but add no samples. So the lab now aims short series across each fault that it knows is coming.
+
+| `storm --seconds 32` | Reroute samples | Their p99 | Every roam, p99 | Hard roams, p99 |
+|---|---|---|---|---|
+| 1,200 routers, 6,000 phones, seed 1301: before | 92 | 320 ms | 270 ms | 697 ms |
+| With reroute series | 585 | 310 ms | 237 ms | 410 ms |
+| 400 routers, 4,000 phones, seeds 1301 to 1303 pooled: `--reroute-probes 0` | 67 | 180 ms | 90 ms | 154 ms |
+| With reroute series | 573 | 160 ms | 79 ms | 153 ms |
+
+Traffic is how a router notices a dead link quickly, so these series may flatter handovers near a failure, by about a tenth here. Quote a storm's handover gap from runs with `--reroute-probes 0`.
+For the same reason districts of under 100 routers, which is where tests and the explorer run, get none by default.
+
+A returning link gets no such series, since routes may take 30 s to move onto it. Calls and background series still sample those.
