@@ -33,6 +33,7 @@ struct Traffic {
   uint32_t passed = 0;
   uint32_t queued = 0;  // those of `passed` that had to wait for the pace
   uint32_t dropped = 0;
+  uint32_t waited = 0;  // the sum of each queued byte's wait, in hundredths of a second
 };
 
 // A phone that was delivered to here has turned up at another router.

@@ -46,6 +46,7 @@ enum class Topic : uint8_t {
   unused,
   peers = 64,
   namesake = 72,
+  radios = 80,
   hand_flows = 88,
   want_flows,
   ask_border,

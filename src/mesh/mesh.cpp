@@ -372,6 +372,8 @@ size_t Mesh::reachable() const { return parts_->routes.reachable(); }
 
 std::vector<Anchor> Mesh::nearest(size_t count) const { return parts_->routes.nearest(count); }
 
+const LoadMeter& Mesh::meter(NeighbourId neighbour) const { return parts_->pacer.meter(neighbour); }
+
 std::vector<RouteView> Mesh::routes() const { return parts_->routes.views(); }
 
 void Mesh::send_bulk(NeighbourId neighbour, Bytes payload) {

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "babel/speaker.hpp"
+#include "mesh/load_meter.hpp"
 
 namespace tidemesh::mesh {
 
@@ -149,6 +150,8 @@ class Mesh {
   // The same for a direct message.
   Duration direct_timeout(NeighbourId neighbour, unsigned attempt) const;
   RoundTrip round_trip(NeighbourId neighbour) const;
+  // Of phones' packets to a neighbour that is up.
+  const LoadMeter& meter(NeighbourId neighbour) const;
 
  private:
   class Parts;

@@ -96,11 +96,23 @@ void Pacer::apply(NeighbourId neighbour, Pace& pace) {
   context_.host.forwarding().preserve_pace(neighbour, pace.preserved());
 }
 
+void Pacer::measure(Pace& pace, const Traffic& traffic) const {
+  const Duration span = context_.now - pace.seen_at;
+  const uint32_t sent = traffic.passed - pace.seen.passed;
+  const Duration in_radio = pace.answered_at > context_.now - 2 * kQuietInterval ? pace.wait : 0s;
+  pace.meter.add({.span = span,
+                  .allowed = span / 1ns / pace.ns_per_byte,
+                  .sent = sent,
+                  .dropped = traffic.dropped - pace.seen.dropped,
+                  .waited = (traffic.waited - pace.seen.waited) / 100.0 + sent * 1e-6 * (in_radio / 1us)});
+}
+
 void Pacer::look(NeighbourId neighbour, Pace& pace) {
   const Time now = context_.now;
   const double seconds = std::chrono::duration<double>(now - pace.seen_at).count();
   if (seconds == 0) return;
   const Traffic traffic = context_.host.forwarding().traffic(pace.hop);
+  measure(pace, traffic);
   const Traffic before = std::exchange(pace.seen, traffic);
   const uint32_t passed = traffic.passed - before.passed;
   const auto follow = [&](double& share, double& seen, double spent) {

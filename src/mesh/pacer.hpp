@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mesh/links.hpp"
+#include "mesh/load_meter.hpp"
 #include "mesh/messages.hpp"
 
 namespace tidemesh::mesh {
@@ -25,6 +26,7 @@ class Pacer {
   Time poll();
   // What to add to the cost of a link that phones overload, so that routes with another way leave it.
   uint16_t toll(NeighbourId neighbour) const;
+  const LoadMeter& meter(NeighbourId neighbour) const { return paces_.at(neighbour).meter; }
 
  private:
   struct Pace {
@@ -32,6 +34,7 @@ class Pacer {
     NextHop hop;
     Traffic seen;
     Time seen_at;
+    LoadMeter meter;
     double control_seen = 0;
     double bulk_seen = 0;
     // Shares of the configured rate.
@@ -61,6 +64,7 @@ class Pacer {
   Duration usual_interval() const;
   Duration interval(const Pace& pace) const;
   void look(NeighbourId neighbour, Pace& pace);
+  void measure(Pace& pace, const Traffic& traffic) const;
   Duration wait_of(Pace& pace, const Echoed& echoed) const;
   void adjust(Pace& pace, Time sent, Duration wait);
   double bytes_per_second(NeighbourId neighbour) const;

@@ -86,7 +86,7 @@ class RecordingHost : public Host, public Forwarding {
   }
   Traffic traffic(const NextHop& to) override {
     const bpf::Outlet& outlet = outlets[router_at(to.address)];
-    return {outlet.passed, outlet.queued, outlet.dropped};
+    return {outlet.passed, outlet.queued, outlet.dropped, outlet.waited};
   }
 
   std::vector<Packet> outbox;

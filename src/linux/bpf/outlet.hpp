@@ -104,14 +104,16 @@ struct Outlet {
   __u64 empty_at;
   __u64 sparse_empty_at;
   __u64 offered_at;
-  __u32 sparse_time;  // what the sparse lane has taken of the last kLately
-  __u32 usual;        // what the flow of an average bulk packet has sent lately
-  __u32 ns_per_byte;  // 0 lets everything pass
-  __u32 reckoned_at;  // the same, as of `empty_at`
+  __u32 sparse_time;   // what the sparse lane has taken of the last kLately
+  __u32 usual;         // what the flow of an average bulk packet has sent lately
+  __u32 ns_per_byte;   // 0 lets everything pass
+  __u32 reckoned_at;   // the same, as of `empty_at`
+  __u32 overreckoned;  // how much shorter the real queue is
   // In bytes. They wrap.
   __u32 passed;
   __u32 queued;  // a part of `passed`
   __u32 dropped;
+  __u32 waited;  // as Traffic::waited
 
   __attribute__((always_inline)) Fate admit(__u64 now, const Offer& offer, Usage& usage) {
     const auto [bytes, link, phone, ports, markable] = offer;
@@ -120,6 +122,7 @@ struct Outlet {
     if (reckoned_at != pace && reckoned_at != 0) queue = queue * pace / reckoned_at;
     reckoned_at = pace;
     empty_at = now + queue;
+    overreckoned = overreckoned < queue ? overreckoned : queue;
     const __u64 airtime = __u64{bytes} * pace;
     const __u64 wait = bulk_wait(now, queue);
 
@@ -146,9 +149,11 @@ struct Outlet {
       return {Lane::dropped, false};
     } else if (queue > kShaperBurst) {
       queued += bytes;
+      waited += bytes * (wait / 1000 * (queue - overreckoned) / queue) / 10'000;
     }
     // Reckoning a little slow keeps the real queue from creeping past this one.
     empty_at += airtime + airtime / 256;
+    overreckoned += airtime / 256;
     // A sparse flow that missed its turn keeps its claim to the next.
     if (sparse == small) flow += bytes;
     all += bytes;

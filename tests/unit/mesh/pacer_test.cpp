@@ -16,6 +16,7 @@ struct Flow {
   size_t sent = 0;
   size_t carried = 0;
   size_t marked = 0;
+  Duration waited{};
 };
 
 constexpr Flow flood(uint32_t kbps) { return {Duration(1500 * 8000 / kbps), 1500}; }
@@ -54,7 +55,7 @@ class Pacer : public testing::Test {
     ++flow.sent;
     const uint64_t now = net.now().time_since_epoch() / 1ns;
     bpf::Outlet& outlet = net.host(0).outlets[1];
-    Buffer frame = Writer().u32(index).zeros(flow.bytes - 4).take();
+    Buffer frame = Writer().u32(index).u64(now).zeros(flow.bytes - 12).take();
     shaper.ns_per_byte = outlet.ns_per_byte;
     const bpf::Fate fate =
         outlet.admit(now, {flow.bytes, 1, flow.phone.value_or(index), index, flow.markable}, usage);
@@ -65,9 +66,16 @@ class Pacer : public testing::Test {
 
   void dequeue(Wire& wire) {
     while (const auto frame = shaper.pop(net.now())) {
-      Flow& flow = flows.at(Reader(*frame).u32());
+      Reader in(*frame);
+      Flow& flow = flows.at(in.u32());
+      flow.waited += std::max(net.now(), wire.free_at).time_since_epoch() - 1us * (in.u64() / 1000);
       flow.carried += wire.carry(net.now(), frame->size(), 1 + wire.retries, random).has_value();
     }
+  }
+
+  mesh::LinkLoad measured() {
+    const mesh::Mesh& mesh = net.peek(0).mesh;
+    return mesh.meter(mesh.next_hop(mesh.find(net.context(1).id).value()).value()).lately();
   }
 
   static constexpr Duration kStep = 250us;
@@ -103,6 +111,34 @@ TEST_F(Pacer, ACallAndTheLinkOutlastAFlood) {
   EXPECT_LT(mean_queue, 30ms);
   EXPECT_GT(used, 0.85 * 0.95);  // the least pace short of a full queue
   EXPECT_EQ(net.counted("mesh.sessions"), 2U);
+}
+
+TEST_F(Pacer, TheMeterAgreesWithWhatAFloodMetAndForgetsItInTenSeconds) {
+  connect({});
+  flows = {flood(3200)};
+  offer(15s);
+  offer(7s);
+  const mesh::LinkLoad load = measured();
+  const Flow& flow = flows[0];
+  EXPECT_EQ(load.state(), mesh::LinkLoad::State::overloaded);
+  EXPECT_GE(load.percent, 98);
+  EXPECT_NEAR(load.kbps, flow.carried * 1500 * 8 / 7e3, 40);
+  EXPECT_NEAR(load.dropped_permille, 1000 - 1000.0 * flow.carried / flow.sent, 15);
+  EXPECT_NEAR(load.wait_ms, flow.waited / 1.0ms / flow.carried, 10);
+  net.run(11s);
+  EXPECT_TRUE(measured().idle());
+  EXPECT_EQ(measured().state(), mesh::LinkLoad::State::clear);
+}
+
+TEST_F(Pacer, TheMeterCallsAHalfUsedLinkClearAndOneAtItsPaceFull) {
+  connect({});
+  flows = {flood(950)};
+  offer(12s);
+  EXPECT_NEAR(measured().percent, 50, 5);
+  EXPECT_EQ(measured().state(), mesh::LinkLoad::State::clear);
+  flows = {flood(1800)};
+  offer(12s);
+  EXPECT_EQ(measured().state(), mesh::LinkLoad::State::full);
 }
 
 TEST_F(Pacer, TheWorstFloodLeavesRoomForOthers) {
