@@ -60,6 +60,20 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} loses a neighbour more than once a minute."}
 
+      - alert: TidemeshLinkOverloaded
+        expr: >-
+          rate(tidemesh_link_dropped_bytes_total[5m])
+          / (rate(tidemesh_link_dropped_bytes_total[5m]) + rate(tidemesh_link_sent_bytes_total[5m])) > 0.05
+        for: 6m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} drops {{ $value | humanizePercentage }} of phones' traffic to {{ $labels.address }} on {{ $labels.interface }}."}
+
+      - alert: TidemeshLinkFull
+        expr: tidemesh_link_load_ratio >= 0.9 or (tidemesh_link_load_ratio >= 0.5 and tidemesh_link_wait_seconds >= 0.02)
+        for: 10m
+        labels: {severity: info}
+        annotations: {summary: "Phones have filled the link from {{ $labels.instance }} to {{ $labels.address }} on {{ $labels.interface }} for 10 minutes."}
+
       - alert: TidemeshDiskFailing
         expr: tidemesh_disk_failing == 1 or tidemesh_history_failing == 1
         for: 2m

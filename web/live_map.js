@@ -4,6 +4,10 @@ const REFRESH_MS = 5000;
 const DEAD_ETX = 4096;
 const BAD_LOSS = 0.25;
 const LISTED = 10;
+const STATES = ["clear", "full", "overloaded"];
+// On the scale of colours, which ends at half lost.
+const FULL_AS_LOSS = 0.37;
+const OVERLOADED_AS_LOSS = 0.7;
 const IN_A_ROW = 80;
 
 let nodes = [];
@@ -38,6 +42,28 @@ const rate = (kbps) => (kbps < 1000 ? `${number(kbps)} kbit/s` : `${number(kbps 
 function loadOf({ properties: { carries, uplink_state: uplink } }) {
   return `${counted(carries.phones, "phone")}, ${rate(carries.kbps_in)} in, ${rate(carries.kbps_out)} out`
     + (uplink === "ipv4_only" ? ", IPv4 only" : "");
+}
+
+const trafficOf = ({ state, kbps, load, wait_ms: wait, dropped }) =>
+  `${state === "clear" ? "" : `${state}, `}${rate(kbps)}, ${percent(load)} load, ${duration(wait)} wait, ${percent(dropped)} dropped`;
+
+// Those of a link's two directions that carry anything.
+function directionsOf({ source, target, properties }) {
+  return [{ from: source, to: target, ...properties.from_source }, { from: target, to: source, ...properties.from_target }]
+    .filter(({ kbps, dropped }) => kbps || dropped);
+}
+
+const worstFirst = (a, b) => STATES.indexOf(b.state) - STATES.indexOf(a.state) || b.dropped - a.dropped || b.load - a.load;
+
+function levelOf(link) {
+  if (lossOf(link) === 1) return DOWN;
+  const strains = directionsOf(link).map(({ state, load }) => (state === "overloaded" ? OVERLOADED_AS_LOSS : load * FULL_AS_LOSS));
+  return mark(Math.min(Math.round(Math.max(lossOf(link), ...strains) * LEVELS * Math.SQRT2), LEVELS));
+}
+
+function heldBack(what, hops) {
+  const hop = hops.find((each) => each.holds_back);
+  return hop ? ` What it ${what} is held back from ${hop.name} to ${hop.next_name ?? hop.next}: ${trafficOf(hop.traffic)}.` : "";
 }
 
 function exitsOf({ exits, way_out: wayOut }) {
@@ -121,7 +147,7 @@ function show(lines) {
   frame = {
     crowds,
     routers: nodes.map((node) => (isUnheard(node) ? DOWN : mark(0))).join(""),
-    loss: links.map((link) => (lossOf(link) === 1 ? DOWN : mark(Math.min(Math.round(lossOf(link) * LEVELS * Math.SQRT2), LEVELS)))).join(""),
+    loss: links.map(levelOf).join(""),
     conflicts: [...nodes.keys()].filter((index) => !isUnheard(nodes[index]) && troubleOf(nodes[index])),
   };
   draw();
@@ -130,16 +156,21 @@ function show(lines) {
   const joinsLiving = (index) => !pairs[index].some((end) => isUnheard(nodes[end]));
   const bad = links.filter((link, index) => joinsLiving(index) && lossOf(link) >= BAD_LOSS)
     .sort((a, b) => b.cost - a.cost);
+  const busy = links.flatMap(directionsOf).sort(worstFirst);
+  const [full, overloaded] = ["full", "overloaded"].map((state) =>
+    links.filter((link) => directionsOf(link).sort(worstFirst)[0]?.state === state).length);
   const label = (id) => nodes[places.get(id)].label;
   byId("facts").textContent = lines[0].graph.label;
   byId("moment").textContent = [
     `${counted(nodes.length - unheard, "router")} in this fragment`, `${number(unheard)} not heard`,
-    counted(crowds.reduce((sum, crowd) => sum + crowd, 0), "phone"), counted(bad.length, "bad link"),
+    counted(crowds.reduce((sum, crowd) => sum + crowd, 0), "phone"), counted(bad.length, "lossy or dead link"),
+    `${number(full)} full`, `${number(overloaded)} overloaded`,
   ].join(" \u00b7 ");
   const troubled = nodes.filter(troubleOf).sort((a, b) => isUnheard(a) - isUnheard(b));
   list("troubled", troubled.map((node) => `${node.label}: ${troubleOf(node)}`));
   list("bad-links", bad.slice(0, 5 * LISTED).map((link) =>
     `${label(link.source)} \u2013 ${label(link.target)}: ${lossOf(link) === 1 ? "down" : `${percent(lossOf(link))} lost`}`));
+  list("busy-links", busy.slice(0, 5 * LISTED).map((way) => `${label(way.from)} \u2192 ${label(way.to)}: ${trafficOf(way)}`));
   list("borders", nodes.filter((node) => node.properties.carries)
     .sort((a, b) => b.properties.carries.kbps_in - a.properties.carries.kbps_in)
     .map((node) => `${node.label}: ${[loadOf(node), troubleOf(node)].filter(Boolean).join(", ")}`));
@@ -148,8 +179,9 @@ function show(lines) {
 
   if (!nodes.some((node) => ["working", "ipv4_only", "doubtful"].includes(node.properties.uplink_state))) {
     showVerdict("broken", "No router reports a way out to the internet");
-  } else if (troubled.length) {
-    showVerdict("void", `${counted(troubled.length, "router")} in trouble`);
+  } else if (troubled.length || overloaded || full) {
+    showVerdict("void", [[troubled.length, "router", "in trouble"], [overloaded, "link", "overloaded"], [full, "link", "full"]]
+      .filter(([count]) => count).map(([count, noun, state]) => `${counted(count, noun)} ${state}`).join(", "));
   } else {
     showVerdict("held", "No router reports trouble");
   }
@@ -174,6 +206,7 @@ async function search(what) {
   if (!last) return [[], `No lease is known for ${what}.`];
   const [phone, place] = [`${last.address} (${last.phone})`, last.name ?? last.id];
   const text = last.outcome === "delivers" ? `${phone} is at ${place}, ${counted(last.hop, "hop")} from here.${exitsOf(last)}`
+      + heldBack("sends", last.way_out) + heldBack("receives", last.way_back)
     : `The trace to ${phone} ends at ${place}: ${last.outcome.replace("_", " ")}.`;
   return [(last.way_back?.length ? last.way_back : hops).map((hop) => hop.id), text];
 }

@@ -154,8 +154,18 @@ bool Admin::delivers(Ipv4 address) const {
 }
 
 std::optional<RouterId> Admin::router_at(const NextHop& hop) const {
+  const std::optional<NeighbourId> neighbour = neighbour_at(hop);
+  return neighbour ? std::optional(channels_.id_of(*neighbour)) : std::nullopt;
+}
+
+const mesh::LoadMeter* Admin::meter_at(const NextHop& hop) const {
+  const std::optional<NeighbourId> neighbour = neighbour_at(hop);
+  return neighbour ? &mesh_.meter(*neighbour) : nullptr;
+}
+
+std::optional<NeighbourId> Admin::neighbour_at(const NextHop& hop) const {
   for (const NeighbourId neighbour : channels_.neighbours()) {
-    if (speaker_.next_hop(neighbour) == hop) return channels_.id_of(neighbour);
+    if (speaker_.next_hop(neighbour) == hop) return neighbour;
   }
   return std::nullopt;
 }

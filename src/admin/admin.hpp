@@ -53,6 +53,7 @@ class Admin final : Channels::Listener {
   std::optional<Load> load() const;  // of a border
   // The router at the far end of a link, if it is a tidemesh neighbour that is up.
   std::optional<RouterId> router_at(const NextHop& hop) const;
+  const mesh::LoadMeter* meter_at(const NextHop& hop) const;  // of such a link
 
   Views views;
   Installation installation;
@@ -63,6 +64,7 @@ class Admin final : Channels::Listener {
   Tracer::Step step_to_phone(Ipv4 address) const;
   Tracer::Step step_out(std::optional<ExitId> wrapped_for) const;
   std::vector<ExitUse> exits_of(Ipv4 address) const;
+  std::optional<NeighbourId> neighbour_at(const NextHop& hop) const;
   bool delivers(Ipv4 address) const;
 
   Context& context_;

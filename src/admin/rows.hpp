@@ -3,6 +3,7 @@
 #include "admin/update_state.hpp"
 #include "core/messages.hpp"
 #include "core/settings.hpp"
+#include "mesh/load_meter.hpp"
 
 // What a survey brings back about each router.
 namespace tidemesh::admin {
@@ -45,17 +46,21 @@ struct Health {
   }
 };
 
-// Reported by the end with the lower id. Both shares are 0 for a link that has failed lately.
+// Reported by the end with the lower id, and by the other if it has a load. Both shares are 0 for a link that
+// has failed lately.
 struct Link {
   uint32_t peer = 0;
   uint8_t percent_in = 0;  // of frames that arrive at the first attempt
   uint8_t percent_out = 0;
-  auto fields() { return std::tie(peer, percent_in, percent_out); }
+  // The same at both ends. It tells apart several links between two routers, and is 0 if there is only one.
+  uint8_t tag = 0;
+  std::optional<mesh::LinkLoad> load;  // toward the peer, unless it is idle
+  auto fields() { return std::tie(peer, percent_in, percent_out, tag, load); }
 };
 
 struct Row {
   // A router with more sends the rest in further rows, which have no health.
-  static constexpr size_t kMostLinks = 64;
+  static constexpr size_t kMostLinks = 20;
 
   uint32_t hardware = 0;  // as RouterId::hardware
   std::string name;

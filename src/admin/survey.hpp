@@ -39,6 +39,7 @@ class Survey {
   std::set<uint32_t> routed() const;
   std::set<RouterId> runs() const;
 
+  void on_interface(InterfaceId interface, const Ipv6& address) { addresses_[interface] = address; }
   void on_next_hop_changed(Anchor anchor);
 
   Echo echo;
@@ -48,6 +49,7 @@ class Survey {
   void ask(Duration limit);
   std::vector<Buffer> own_rows(bool links) const;
   std::vector<Link> own_links() const;
+  uint8_t tag_of(NeighbourId neighbour) const;
   void on_rows(const std::vector<Buffer>& rows, size_t bytes);
 
   Context& context_;
@@ -57,6 +59,7 @@ class Survey {
   const Acquaintances& acquaintances_;
   const std::function<Health()> health_;
   boost::container::flat_map<uint32_t, Time> lost_;  // at most kMaxAnchors
+  boost::container::flat_map<InterfaceId, Ipv6> addresses_;
   DistrictView view_;
   Time stale_at_ = Time::min();
   std::optional<DistrictView> coming_;

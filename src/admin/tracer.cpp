@@ -76,6 +76,7 @@ void Tracer::follow(Probe probe) {
     hop.outcome = forwards;
     hop.next = channels_.id_of(neighbour).hardware();
     hop.cost = speaker_.cost(neighbour);
+    hop.load = mesh_.meter(neighbour).lately();
     if (++probe.distance != 0) channels_.send(neighbour, encode(probe));
   }
   pass_back(report);

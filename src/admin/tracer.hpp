@@ -33,7 +33,8 @@ struct Hop {
   uint32_t next = 0;           // the router that it forwards to; with no route, the one that it cannot reach
   uint16_t cost = 0;           // of that link
   std::vector<ExitUse> exits;  // if it delivers; the busiest first
-  auto fields() { return std::tie(hardware, name, outcome, next, cost, exits); }
+  mesh::LinkLoad load;         // of the link that it forwards by
+  auto fields() { return std::tie(hardware, name, outcome, next, cost, exits, load); }
 };
 
 // From the router that asks to the phone, from there to the phone's busiest exit, and back to the phone.

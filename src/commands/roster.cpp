@@ -3,6 +3,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "commands/link_load_line.hpp"
 #include "linux/io/system.hpp"
 
 namespace tidemesh::shell {
@@ -24,6 +25,18 @@ Json update_line(const admin::UpdateState& update) {
           {"wave", update.waves.open}, {"stopped", update.waves.stopped},
           {"leads", update.leads},     {"step", step < kSteps.size() ? kSteps.at(step) : "unknown"},
           {"percent", update.percent}, {"reason", update.reason}};
+}
+
+// What the peer sends on a link of that router's. Null if the peer did not answer.
+Json traffic_from_peer(uint32_t hardware, const admin::Link& link, const Roster::List& list) {
+  const auto peer = list.answered.find(link.peer);
+  if (peer == list.answered.end()) return nullptr;
+  std::optional<mesh::LinkLoad> worst;
+  for (const admin::Link& back : list.entries[peer->second].row.links) {
+    const bool same = back.peer == hardware && (back.tag == link.tag || back.tag == 0 || link.tag == 0);
+    if (same && back.load && (!worst || back.load->severity() > worst->severity())) worst = back.load;
+  }
+  return link_load_line(worst.value_or(mesh::LinkLoad()));
 }
 
 }  // namespace
@@ -156,6 +169,9 @@ std::shared_ptr<const Roster::List> Roster::list() {
   }
   std::ranges::sort(list->entries, {},
                     [](const Entry& entry) { return std::tie(entry.row.name, entry.row.hardware); });
+  for (size_t place = 0; place < list->entries.size(); ++place) {
+    if (const Row& row = list->entries[place].row; row.health) list->answered[row.hardware] = place;
+  }
   return list;
 }
 
@@ -262,12 +278,15 @@ std::vector<Json> topology_lines(const Roster::Entry& entry, const Roster::List&
     const bool works = link.percent_in != 0 && link.percent_out != 0;
     // A router that is not heard has its last links in its own row.
     if (!list.ids.contains(link.peer) || (!works && entry.up && !list.up.contains(link.peer))) continue;
+    if (works && link.peer <= row.hardware) continue;
     const double etx = works ? std::round(1e6 / (link.percent_in * link.percent_out)) / 100 : kDeadEtx;
-    const Json quality{{"link_quality", link.percent_in / 100.0},
-                       {"neighbor_link_quality", link.percent_out / 100.0}};
+    const Json figures{{"link_quality", link.percent_in / 100.0},
+                       {"neighbor_link_quality", link.percent_out / 100.0},
+                       {"from_source", works ? link_load_line(link.load.value_or(mesh::LinkLoad())) : Json()},
+                       {"from_target", works ? traffic_from_peer(row.hardware, link, list) : Json()}};
     lines.push_back(
         {{"link",
-          {{"source", id}, {"target", short_id(link.peer)}, {"cost", etx}, {"properties", quality}}}});
+          {{"source", id}, {"target", short_id(link.peer)}, {"cost", etx}, {"properties", figures}}}});
   }
   return lines;
 }

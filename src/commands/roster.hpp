@@ -27,6 +27,7 @@ class Roster {
     std::vector<Entry> entries;
     std::set<uint32_t> ids;
     std::set<uint32_t> up;
+    std::map<uint32_t, size_t> answered;  // their places in `entries`
   };
 
   Roster(os::Disk& disk, const std::string& state_dir, const admin::Admin& admin);

@@ -1,5 +1,6 @@
 #include "commands/trace_lines.hpp"
 
+#include "commands/link_load_line.hpp"
 #include "commands/roster.hpp"
 
 namespace tidemesh::shell {
@@ -51,8 +52,12 @@ std::vector<Json> TraceLines::of(Leg leg) const {
                                    {"phone", phone},
                                    {"next", nullptr},
                                    {"next_name", nullptr},
-                                   {"cost", nullptr}});
+                                   {"cost", nullptr},
+                                   {"traffic", nullptr},
+                                   {"holds_back", false}});
   };
+  const auto worst =
+      std::ranges::max_element(path.hops, {}, [](const auto& each) { return each.second.load.severity(); });
   for (const auto& [distance, hop] : path.hops) {
     const bool refused = banned && (hop.outcome == delivers || hop.outcome == phone_gone);
     Json& line = add(distance, hop.hardware, hop.name, refused ? "banned" : word_for(hop.outcome));
@@ -62,6 +67,8 @@ std::vector<Json> TraceLines::of(Leg leg) const {
     line["next_name"] = after != path.hops.end() ? Json(after->second.name) : name_of(hop.next);
     if (hop.outcome == no_route) continue;
     line["cost"] = hop.cost;
+    line["traffic"] = link_load_line(hop.load);
+    line["holds_back"] = distance == worst->first && hop.load.state() != mesh::LinkLoad::State::clear;
     if (after != path.hops.end()) continue;
     if (path.loops) {
       line["outcome"] = "loop";

@@ -70,11 +70,29 @@ std::string state_of(const Json& lease) {
   return state + (beaten ? ", lost" : "");
 }
 
+// Load, wait and drops.
+std::array<std::string, 3> traffic_cells(const Json& line) {
+  const Json traffic = line.value("traffic", Json());
+  if (traffic.is_null()) return {"-", "-", "-"};
+  const auto percent = [&](const char* key) {
+    return fmt::format("{:.3g}%", 100 * traffic.at(key).get<double>());
+  };
+  return {percent("load"), cell(traffic.at("wait_ms")) + "ms", percent("dropped")};
+}
+
 Row neighbour_row(const Json& line) {
-  return {cell(line.at("at")),     cell(line.at("router_name")),
-          cell(line.at("up")),     line.at("tidemesh") ? "tidemesh" : "babel",
-          cell(line.at("cost")),   cell(line.at("rxcost")),
-          cell(line.at("txcost")), span(line.at("silent_s")),
+  const auto [load, wait, drops] = traffic_cells(line);
+  return {cell(line.at("at")),
+          cell(line.at("router_name")),
+          cell(line.at("up")),
+          line.at("tidemesh") ? "tidemesh" : "babel",
+          cell(line.at("cost")),
+          cell(line.at("rxcost")),
+          cell(line.at("txcost")),
+          span(line.at("silent_s")),
+          load,
+          wait,
+          drops,
           cell(line.at("note"))};
 }
 
@@ -163,11 +181,20 @@ Row hop_row(const Json& line) {
       {"no_answer", "UNKNOWN: its daemon did not answer, though packets may still pass"},
       {"stock_neighbour", "forwards to a stock Babel router, which cannot be asked"}};
   const auto outcome = outcomes.find(line.at("outcome"));
-  return {
-      cell(line.at("hop")), name_or_id(line, "name", "id"), cell(line.at("cost")),
+  const auto [load, wait, drops] = traffic_cells(line);
+  Row row{
+      cell(line.at("hop")),
+      name_or_id(line, "name", "id"),
+      cell(line.at("cost")),
+      load,
+      wait,
+      drops,
       fmt::format(fmt::runtime(outcome != outcomes.end() ? outcome->second : "?"),
                   fmt::arg("next", name_or_id(line, "next_name", "next")),
                   fmt::arg("address", cell(line.at("address"))), fmt::arg("phone", cell(line.at("phone"))))};
+  if (line.value("holds_back", false))
+    row.back() += "; HELD BACK: that link is " + cell(line.at("traffic").at("state"));
+  return row;
 }
 
 Row ban_row(const Json& line) { return {cell(line.at("phone")), cell(line.at("note"))}; }
@@ -285,14 +312,15 @@ std::string format_list(const std::string& command, const std::vector<Json>& lin
   };
   const std::map<std::string, Table> tables{
       {"neighbours",
-       {{"NEIGHBOUR", "NAME", "UP", "SPEAKS", "COST", "RX", "TX", "SILENT", "NOTE"}, neighbour_row}},
+       {{"NEIGHBOUR", "NAME", "UP", "SPEAKS", "COST", "RX", "TX", "SILENT", "LOAD", "WAIT", "DROPS", "NOTE"},
+        neighbour_row}},
       {"routes", {{"PREFIX", "ROUTER", "NAME", "SEQNO", "METRIC", "VIA"}, route_row}},
       {"leases", {{"ADDRESS", "PHONE", "STATE", "LEFT", "ROUTER", "SINCE", "VIA"}, lease_row}},
       {"routers",
        {{"NAME", "ID", "STATE", "SINCE", "VERSION", "KEYS", "PHONES", "DISK", "UPLINK", "STAGED", "ADDRESS",
          "EXIT", "NOTE"},
         router_row}},
-      {"trace", {{"HOP", "ROUTER", "COST", "WHAT IT DOES"}, hop_row}},
+      {"trace", {{"HOP", "ROUTER", "COST", "LOAD", "WAIT", "DROPS", "WHAT IT DOES"}, hop_row}},
       {"enrol", {{"NAME", "ID", "RESULT"}, outcome_row}},
       {"revoke", {{"NAME", "ID", "RESULT"}, outcome_row}},
       {"bans", {{"PHONE", "NOTE"}, ban_row}},

@@ -1,5 +1,6 @@
 #include "daemon/control.hpp"
 
+#include "commands/link_load_line.hpp"
 #include "daemon/http.hpp"
 #include "daemon/live_map.hpp"
 #include "daemon/metrics.hpp"
@@ -91,6 +92,8 @@ Json Control::named(Json view) const {
   if (view.contains("at")) {
     const std::optional<RouterId> id = source_.router->admin().router_at(view["at"]);
     view["router"] = id ? Json(*id) : Json();
+    const mesh::LoadMeter* meter = source_.router->admin().meter_at(view["at"]);
+    view["traffic"] = meter != nullptr ? link_load_line(*meter) : Json();
   }
   if (view.contains("router") && source_.commands != nullptr)
     view["router_name"] = view["router"].is_null() ? Json() : source_.commands->name_of(view["router"]);

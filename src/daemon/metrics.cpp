@@ -47,6 +47,25 @@ class Exposition {
   std::string text_;
 };
 
+void add_traffic(const Json& neighbours, Exposition& out) {
+  const auto add = [&](const char* key, int per_unit = 1) {
+    for (const Json& each : neighbours) {
+      if (each["traffic"].is_null()) continue;
+      const Json& value = each["traffic"][key];
+      out.sample(per_unit == 1 ? value : Json(value.get<double>() / per_unit),
+                 {{"interface", each["at"]["name"]}, {"address", each["at"]["address"]}});
+    }
+  };
+  out.family("link_load_ratio", "gauge", "The share of its pace that phones have lately used.");
+  add("load");
+  out.family("link_wait_seconds", "gauge", "How long their packets have lately waited for it.");
+  add("wait_ms", 1000);
+  out.family("link_sent_bytes_total", "counter", "Phones' bytes sent since the link came up.");
+  add("sent_bytes");
+  out.family("link_dropped_bytes_total", "counter", "Those dropped because it had no room.");
+  add("dropped_bytes");
+}
+
 }  // namespace
 
 std::string format_metrics(const Json& status, const Json& neighbours) {
@@ -103,6 +122,7 @@ std::string format_metrics(const Json& status, const Json& neighbours) {
   out.family("neighbour_cost", "gauge", "The link's cost; 65535 is unusable.");
   for (const Json& each : neighbours)
     out.sample(each["cost"], {{"interface", each["at"]["name"]}, {"address", each["at"]["address"]}});
+  add_traffic(neighbours, out);
   out.family("events_total", "counter", "What has happened since the daemon started.");
   Json counters = status["counters"];
   for (const char* name : kCoreCounters) counters.emplace(name, 0);

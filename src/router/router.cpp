@@ -28,6 +28,7 @@ Router::~Router() = default;
 
 void Router::on_interface(Time now, InterfaceId interface, const std::optional<Ipv6>& address) {
   parts_->at(now).speaker.on_interface(interface, address);
+  if (address) parts_->admin.survey.on_interface(interface, *address);
 }
 
 void Router::on_mesh_packet(Time now, Time arrived, InterfaceId interface, const Ipv6& from, const Ipv6& to,

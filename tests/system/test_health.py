@@ -27,9 +27,11 @@ def scrape(*routers: Router) -> Samples:
 
 
 def assert_alerts(folder: Path, before: Samples, after: Samples, expected: set[str]) -> None:
-    """Twenty minutes of `before`, then `after`. An alert may fire at any time in the next fifteen."""
+    """Twenty minutes of `before`, then `after`, in which counts of bytes go on rising by as much each minute. An
+    alert may fire at any time in the next fifteen."""
     def values(samples: Samples, series: str, minutes: int) -> str:
-        return f"{samples[series]}+0x{minutes}" if series in samples else f"_x{minutes + 1}"
+        rise = samples.get(series, 0) - before.get(series, 0) if "_bytes_total" in series else 0
+        return f"{samples[series]}+{max(rise, 0)}x{minutes}" if series in samples else f"_x{minutes + 1}"
 
     fired = 'group by (alertname) (max_over_time(ALERTS{alertstate="firing"}[40m]))'
     test = {"interval": "1m",

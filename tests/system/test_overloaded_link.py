@@ -1,0 +1,61 @@
+"""Each of the operator's tools names a link that drops phones' packets, though its radio loses none."""
+
+import re
+import socket
+from typing import Any
+
+from rig import BUILD, Network, wait_for
+from rig.border import SERVER, add_border, add_internet, wait_for_state
+from rig.browser import chromium
+from rig.waiting import repeating
+from test_health import assert_alerts, scrape
+from test_live_map import search, wait_for_text
+
+
+def test_every_tool_names_the_link_that_a_phone_overloads(net: Network) -> None:
+    server = add_internet(net)
+    border = add_border(net, server, map_listen="127.0.0.1:9642", link_kbps=100_000)
+    quay, pier = net.router("quay", link_kbps=100_000, hostapd=[]), net.router("pier", link_kbps=500, hostapd=[])
+    net.link(border, quay)
+    net.radio(quay, pier)
+    net.air.run("tc qdisc add dev ch-quay root tbf rate 500kbit burst 8k latency 100ms")
+    net.start(border, quay, pier)
+    wait_for_state(border)
+    phone = net.phone("phone", pier)
+    phone.lease(renew=True)
+    phone.wait_to_ping(SERVER)
+    well = scrape(pier)
+
+    def strained() -> dict[tuple[str, str], Any]:
+        graph = border.ctl("topology")
+        names = {node["id"]: node["label"] for node in graph["nodes"]}
+        return {(names[link[near]], names[link[far]]): traffic
+                for link in graph["links"] for near, far in [("source", "target"), ("target", "source")]
+                if (traffic := link["properties"][f"from_{near}"]) and traffic["state"] != "clear"}
+
+    assert strained() == {}
+    assert "HELD BACK" not in border.run(BUILD / "tidemeshctl", "trace", phone.address)
+
+    def send() -> None:
+        for _ in range(5):
+            flood.sendto(bytes(1200), (SERVER, 5001))
+
+    with phone.socket(kind=socket.SOCK_DGRAM) as flood, server.socket(kind=socket.SOCK_DGRAM) as sink:
+        sink.bind((SERVER, 5001))
+        with repeating(send, 0.01):
+            with border.inside(), chromium() as browser:
+                wait_for("drops", lambda: any(each["traffic"] and each["traffic"]["dropped"] > 0.3
+                                              for each in pier.ctl("neighbours")))
+                wait_for("that link alone", lambda: list(strained()) == [("pier", "quay")])
+                browser.get("http://127.0.0.1:9642/")
+                wait_for_text(browser, "verdict", "1 link overloaded")
+                wait_for_text(browser, "busy-links", "pier \u2192 quay: overloaded")
+                search(browser, phone.address, "What it sends is held back from pier to quay: overloaded")
+                browser.save_screenshot("/tmp/show/map.png")
+
+            assert re.search(r"\d% +[1-9]\d+ms +[1-9][\d.]+%", pier.run(BUILD / "tidemeshctl", "neighbours"))
+            trace = border.run(BUILD / "tidemeshctl", "trace", phone.address)
+            assert re.findall(r"^\d+ +(\w+) .* to (\w+); HELD BACK", trace, re.M) == [("pier", "quay")]
+            flooded = wait_for("a full load", lambda: [samples for samples in [scrape(pier)] for name in samples
+                                                       if "link_load" in name and samples[name] >= 0.5])[0]
+    assert_alerts(net.folder, well, flooded, {"LinkOverloaded", "LinkFull"})
