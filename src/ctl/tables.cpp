@@ -297,6 +297,8 @@ std::string format_status(const Json& status) {
     const std::string problem = each.at("problem");
     const std::string state = !problem.empty() ? problem : each.at("attached") ? "attached" : "attaching";
     rows.push_back({"hostapd", cell(each.at("path")) + " (" + state + ")"});
+    if (const Json given = each.value("neighbours", Json()); !given.is_null())
+      rows.back().back() += ", reports " + counted(given, "neighbour");
   }
   std::vector<Row> counters{{"COUNTER", "VALUE"}};
   for (const auto& counter : status.at("counters").items()) {

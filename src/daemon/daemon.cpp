@@ -91,6 +91,10 @@ Daemon::Daemon(const Hold& hold, Config config)
   access_points_.filter_with(kernel_.programs);
   if (!in_memory(os::folder_of(config_.control_socket))) access_points_.avoid_files();
   access_points_.remember_in(disk_, config_.state_dir + "/radios");
+  access_points_.find_neighbours_with([this](const os::AccessPoints::Radios& own) {
+    router_->on_radios(os::now(), own);
+    return router_->next_radios();
+  });
   if (!config_.interfaces.access.empty()) {
     access_.emplace(loop_, kernel_.programs.access_filter(), [this](const os::Datagram& frame) {
       router_->on_access_frame(os::now(), frame.arrived, frame.bytes);
@@ -399,8 +403,11 @@ Json Daemon::status() {
   add_interface(config_.interfaces.uplink, "uplink");
   status["hostapd"] = Json::array();
   for (const os::Hostapd& hostapd : access_points_.sockets()) {
-    status["hostapd"].push_back(
-        {{"path", hostapd.path()}, {"attached", hostapd.attached()}, {"problem", hostapd.problem()}});
+    const std::optional<size_t> neighbours = hostapd.report().given();
+    status["hostapd"].push_back({{"path", hostapd.path()},
+                                 {"attached", hostapd.attached()},
+                                 {"problem", hostapd.problem()},
+                                 {"neighbours", neighbours ? Json(*neighbours) : Json()}});
   }
   return status;
 }

@@ -100,6 +100,7 @@ void AccessPoints::search() {
 Time AccessPoints::poll(Time now) {
   if (now >= next_search_) {
     search();
+    report_neighbours();
     next_search_ = now + kSearch;
   }
   if (programs_ != nullptr && programs_->renew_report_budget())
@@ -111,6 +112,16 @@ Time AccessPoints::poll(Time now) {
 
 void AccessPoints::deauthenticate(Mac phone) {
   for (Hostapd& socket : sockets_) socket.deauthenticate(phone);
+}
+
+void AccessPoints::report_neighbours() {
+  Radios own;
+  for (const Hostapd& socket : sockets_) {
+    if (const auto& radio = socket.report().own()) own.push_back(*radio);
+  }
+  Radios all = next_radios_(own);
+  all.insert(all.end(), own.begin(), own.end());
+  for (Hostapd& socket : sockets_) socket.report_neighbours(all);
 }
 
 void AccessPoints::list_again() {

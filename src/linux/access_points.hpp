@@ -14,6 +14,7 @@ namespace tidemesh::os {
 class AccessPoints final : Hostapd::Listener {
  public:
   using Handler = std::function<void(Time arrived, Mac phone, StationEvent event)>;
+  using Radios = std::vector<roaming::Radio>;
 
   static constexpr size_t kMaxStations = 8192;
 
@@ -33,6 +34,8 @@ class AccessPoints final : Hostapd::Listener {
   void filter_with(Programs& programs) { programs_ = &programs; }
   // The folder of `own_prefix` may stall. Call it before poll().
   void avoid_files() { avoid_files_ = true; }
+  // `next` is given this router's radios. Each hostapd reports its answer to phones, and then those radios.
+  void find_neighbours_with(std::function<Radios(const Radios& own)> next) { next_radios_ = std::move(next); }
   Time poll(Time now);
   void deauthenticate(Mac phone);
   // Tells the handler of every station again, as listed.
@@ -51,6 +54,7 @@ class AccessPoints final : Hostapd::Listener {
 
   std::vector<std::string> wanted_paths();
   void search();
+  void report_neighbours();
 
   EventLoop& loop_;
   const std::string own_prefix_;
@@ -60,6 +64,7 @@ class AccessPoints final : Hostapd::Listener {
   bool avoid_files_ = false;
   std::set<std::string> expected_;  // at most kMaxExpected
   std::function<void()> save_ = [] {};
+  std::function<Radios(const Radios&)> next_radios_ = [](const Radios&) { return Radios(); };
   Programs* programs_ = nullptr;
   std::string likeliest_;
   std::list<Hostapd> sockets_;

@@ -88,6 +88,7 @@ void Hostapd::close() {
   socket_.reset();
   unsent_.clear();
   isolation_ = {};
+  report_ = {};
   if (has_file_) unlink(own_path_.c_str());
   attached_ = broken_ = false;
   unanswered_ = 0;
@@ -119,6 +120,7 @@ Time Hostapd::poll(Time now) {
     isolation_.on_told(now);
     for (const std::string_view command : StationIsolation::kCommands) send(std::string(command));
   }
+  for (std::string& command : report_.take_edits()) send(std::move(command));
   const Time due = keep_in_touch(now);
   return std::min(due, isolation_.due());
 }
@@ -141,6 +143,8 @@ Time Hostapd::keep_in_touch(Time now) {
   } else {
     next_listing_ = now + kRelist;
     listing_wanted_ = true;
+    // Before ATTACH is answered, a refusal of these cannot be taken for one of a listing.
+    for (std::string& command : report_.check()) send(std::move(command));
     send("ATTACH");
   }
   return due_;
@@ -151,6 +155,8 @@ void Hostapd::deauthenticate(Mac phone) { send("DEAUTHENTICATE " + to_string(pho
 void Hostapd::on_message(Time arrived, std::string_view text) {
   unanswered_ = 0;
   if (text.starts_with('<')) return on_event(arrived, text.substr(text.find('>') + 1));
+  const std::string_view name = std::string_view(path_).substr(path_.rfind('/') + 1);
+  if (report_.on_answer(name.substr(0, name.rfind("_link")), text)) return;
   if (isolation_.on_answer(trim(text))) return on_isolation_answered();
   // Until ATTACH is answered, a station is from a listing that has been given up.
   if (!listing_wanted_) return on_listing(arrived, text);

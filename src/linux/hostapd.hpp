@@ -6,6 +6,7 @@
 #include "core/host.hpp"
 #include "linux/io/datagrams.hpp"
 #include "linux/io/event_loop.hpp"
+#include "linux/neighbour_report.hpp"
 #include "linux/station_isolation.hpp"
 
 namespace tidemesh::os {
@@ -34,7 +35,9 @@ class Hostapd {
   Time poll(Time now);
   void deauthenticate(Mac phone);
   void list_soon() { next_listing_ = {}; }
+  void report_neighbours(const std::vector<roaming::Radio>& radios) { report_.want(radios); }
 
+  const NeighbourReport& report() const { return report_; }
   const std::string& path() const { return path_; }
   bool attached() const { return attached_; }
   // For the operator. Empty while all is well, and while the first answer is awaited.
@@ -62,6 +65,7 @@ class Hostapd {
   std::optional<DatagramSocket> socket_;
   std::deque<std::string> unsent_;
   StationIsolation isolation_;
+  NeighbourReport report_;
   std::string problem_;
   bool has_file_ = false;
   bool attached_ = false;

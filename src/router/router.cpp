@@ -55,6 +55,10 @@ void Router::on_station(Time now, Time arrived, Mac phone, StationEvent event) {
   parts.presence.on_station(phone, event, arrived);
 }
 
+void Router::on_radios(Time now, std::vector<roaming::Radio> radios) {
+  parts_->at(now).next_radios.set_own(std::move(radios));
+}
+
 void Router::on_saved(Time now, std::string_view error) { parts_->at(now).store.on_saved(error); }
 
 // Its leases enter the table as at a start, so not before the router has caught up.
@@ -122,6 +126,8 @@ StatusView Router::status() const {
 }
 
 std::vector<NeighbourView> Router::neighbours() const { return parts_->speaker.neighbours(); }
+
+const std::vector<roaming::Radio>& Router::next_radios() const { return parts_->next_radios.list(); }
 
 std::vector<RouteView> Router::routes() const {
   std::vector<RouteView> views = parts_->speaker.routes();

@@ -4,6 +4,7 @@
 
 #include "core/upstreams.hpp"
 #include "core/views.hpp"
+#include "roaming/radio.hpp"
 
 namespace tidemesh {
 
@@ -43,6 +44,8 @@ class Router {
   // For a station that is listed, `arrived` is up to a second before it associated, or Time::min() if the
   // list does not say.
   void on_station(Time now, Time arrived, Mac phone, StationEvent event);
+  // This router's own access points.
+  void on_radios(Time now, std::vector<roaming::Radio> radios);
   // Answers Host::save. An empty `error` means that the bytes are synced.
   void on_saved(Time now, std::string_view error);
   // Another file has taken the place of the store's, or none.
@@ -67,6 +70,7 @@ class Router {
 
   StatusView status() const;
   std::vector<NeighbourView> neighbours() const;
+  const std::vector<roaming::Radio>& next_radios() const;
   std::vector<RouteView> routes() const;
   std::vector<ConflictView> conflicts() const;
   // Those of the `count` addresses from `first`, in order of address and then phone.

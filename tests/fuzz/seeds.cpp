@@ -119,6 +119,12 @@ int main(int argc, char** argv) try {
   const std::filesystem::path folder = argv[1];
   save(folder / "access", access_seeds());
   save(folder / "mesh", mesh_seeds());
+  using std::operator""sv;
+  constexpr auto kAnswers =
+      "state=ENABLED\nfreq=2437\nchannel=6\nbss[0]=wlan0\nbssid[0]=02:00:00:00:00:01\nssid[0]=T\\x6fwn\n\0"
+      "02:00:00:00:00:02 ssid=546f776e nr=020000000002070000005106060301ff\n\0PONG\n\0"sv;
+  const tidemesh::Buffer answers(kAnswers.begin(), kAnswers.end());
+  save(folder / "neighbour_report", {tidemesh::Writer().put(answers).put(answers).take()});
   save(folder / "records", records_seeds());
   save(folder / "store", store_seeds());
   const tidemesh::Buffer offer =

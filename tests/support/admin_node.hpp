@@ -1,6 +1,7 @@
 #pragma once
 
 #include "admin/admin.hpp"
+#include "roaming/next_radios.hpp"
 #include "support/network.hpp"
 
 namespace tidemesh::test {
@@ -16,6 +17,7 @@ class AdminNode final : babel::Speaker::Listener, mesh::Mesh::Listener {
         standings(context, mesh),
         borders(context, speaker, mesh, standings),
         admin(context, speaker, mesh, standings, borders),
+        next_radios(context, mesh),
         context_(context) {
     admin.installation.version = "0.3.0";
     admin.views = {[this] { return StatusView{.ready = true, .phones = phones}; },
@@ -36,6 +38,7 @@ class AdminNode final : babel::Speaker::Listener, mesh::Mesh::Listener {
   mesh::Standings standings;
   mesh::Borders borders;
   admin::Admin admin;
+  roaming::NextRadios next_radios;
   size_t phones = 0;
   std::optional<RouterId> phone_at;  // where this router believes every address to be
 
@@ -66,14 +69,18 @@ class AdminNode final : babel::Speaker::Listener, mesh::Mesh::Listener {
   void on_next_hop_changed(Anchor anchor) override {
     standings.on_next_hop_changed(anchor);
     admin.on_next_hop_changed(anchor);
+    next_radios.on_routes_changed();
   }
   void on_direct(NeighbourId neighbour, Reader& in) override {
     if (admin.on_direct(neighbour, in)) return;
     const auto topic = static_cast<Topic>(in.u8());
     dispatch(standings, neighbour, topic, in);
   }
+  void on_routed(RouterId from, Reader& in) override {
+    const auto topic = static_cast<Topic>(in.u8());
+    dispatch(next_radios, from, topic, in);
+  }
 
-  void on_routed(RouterId, Reader&) override {}
   void on_rival_origin(const Prefix&, RouterId) override {}
   void on_session_opened(NeighbourId) override {}
   void on_session_synced(NeighbourId) override {}

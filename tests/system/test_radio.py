@@ -143,6 +143,36 @@ def test_a_quiet_wpa3_phone_is_found_by_its_handshake_where_it_is_still_listed(n
     assert home.hostapd.output().count("AP-STA-CONNECTED") == 1
 
 
+def test_a_phone_is_told_of_the_nearest_access_points_and_then_first_of_where_phones_go(net: Network) -> None:
+    town = Town(net, 4, "802.11r")
+    town.start()
+    home, west, far, east = town.routers
+    east.hostapd.stop()
+    east.start_hostapd("bridge=br-guest", "channel=11")
+    wait_for("three neighbours", lambda: [each["neighbours"] for each in home.ctl("status")["hostapd"]] == [3])
+    phone = town.phone("phone", home)
+    phone.lease()
+
+    def told() -> list[str]:
+        return [bssid for bssid, _ in phone.ask_for_neighbours()]
+
+    wait_for("each channel", lambda: dict(phone.ask_for_neighbours()) == {west.bssid: 6, east.bssid: 11, far.bssid: 6})
+    assert told()[-1] == far.bssid
+    for router in [far, home]:
+        phone.roam(router)
+        wait_for("the handover", lambda: [each for each in town.routers if each.hosts(phone.address)] == [router])
+    wait_for("the far one to come first", lambda: told()[:1] == [far.bssid])
+
+    # The next daemon takes out what this one put in, and leaves the operator's own entry.
+    own = "02:00:00:0a:00:77"
+    home.run("hostapd_cli", "-s", "/run", "-i", "wlan0", "set_neighbor", own, f"ssid={b'Town'.hex()}",
+             f"nr={own.replace(':', '')}03000000510106")
+    home.kill()
+    west.kill()
+    home.start()
+    wait_for("the dead one to go", lambda: set(told()) == {far.bssid, east.bssid, own})
+
+
 def test_traffic_goes_round_a_cut_link_and_outlives_hostapd(net: Network) -> None:
     town = Town(net, 4, "wpa2")
     server = wire_server(net, town)

@@ -147,6 +147,14 @@ class Handset(Phone):
         self._tell(f"BSSID 0 {router.bssid}")
         self._tell(f"ROAM {router.bssid}", then=f"CTRL-EVENT-CONNECTED - Connection to {router.bssid}")
 
+    def ask_for_neighbours(self) -> list[tuple[str, int]]:
+        """The BSSIDs and channels in its access point's 802.11k report."""
+        before = len(self.supplicant.output())
+        self._tell("NEIGHBOR_REP_REQUEST", then="RRM-NEIGHBOR-REP-")
+        self._tell("NOTE the whole report has been logged")
+        return [(bssid, int(channel)) for bssid, channel in re.findall(
+            r"RRM-NEIGHBOR-REP-RECEIVED bssid=(\S+) .* chan=(\d+)", self.supplicant.output()[before:])]
+
     def times_of(self, event: str) -> list[float]:
         """From wpa_supplicant's log."""
         return [float(t) for t in re.findall(rf"^([\d.]+): wlan0: {event}", self.supplicant.output(), re.M)]

@@ -30,6 +30,11 @@ struct ControlSocket {
   }
   std::string answer(std::string_view request) {
     if (request == "GET_CONFIG") return "bssid=02:00:00:0a:00:00\nssid=Town\n";
+    if (request == "STATUS") return status;
+    if (request.ends_with("NEIGHBOR") || request.starts_with("SET rrm")) {
+      ++neighbour_commands;
+      return neighbour_refusal;
+    }
     if (request == "SET ap_isolate 1") told_to_isolate = true;
     if (request == "UPDATE_BEACON" && refusals-- > 0) return "FAIL\n";
     if (request == "UPDATE_BEACON") isolates = told_to_isolate;
@@ -49,6 +54,9 @@ struct ControlSocket {
   sockaddr_un client{};
   std::set<Mac> stations;
   std::string details;  // of each
+  std::string status = "UNKNOWN COMMAND\n";
+  std::string neighbour_refusal;
+  int neighbour_commands = 0;
   bool can_list = true;
   bool told_to_isolate = false;
   bool isolates = false;
@@ -112,6 +120,24 @@ TEST_F(AccessPointsTest, ARadioThatHasDiedIsMissedAfterItsPortGoesAndAfterAResta
   points_.forget_others();
   run(2);
   EXPECT_THAT(shown(), ElementsAre(Pair("wlan0", "attached")));
+}
+
+TEST_F(AccessPointsTest, AHostapdThatLacksOrRefusesNeighbourReportsServesAsBeforeAndIsSeldomAsked) {
+  ControlSocket& radio = start("wlan0");
+  radio.stations = {kPhone};
+  radio.status =
+      "state=ENABLED\nfreq=5260\nchannel=52\nieee80211n=1\nieee80211ac=1\nieee80211ax=0\n"
+      "bss[0]=staff\nbssid[0]=02:00:00:00:00:09\nssid[0]=Staff\n"
+      "bss[1]=wlan0\nbssid[1]=02:00:00:00:00:02\nssid[1]=Caf\\xc3\\xa9 \\\"=\\\\ \n";
+  for (const char* refusal : {"UNKNOWN COMMAND\n", "FAIL\n"}) {
+    radio.neighbour_refusal = refusal;
+    EXPECT_THAT(run(25), ElementsAre(Pair(kPhone, listed)));
+    EXPECT_THAT(shown(), ElementsAre(Pair("wlan0", "attached")));
+    EXPECT_EQ(std::exchange(radio.neighbour_commands, 0), 2);
+  }
+  const NeighbourReport& report = points_.sockets().front().report();
+  EXPECT_EQ(report.own(), (roaming::Radio{kOther, "Caf\xc3\xa9 \"=\\ ", 118, 52, 9}));
+  EXPECT_EQ(report.given(), std::nullopt);
 }
 
 TEST_F(AccessPointsTest, ARadioThatLeavesTheBridgeIsAnotherNetworksOnlyWhileItsHostapdRuns) {
