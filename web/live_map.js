@@ -148,6 +148,7 @@ function show(lines) {
     crowds,
     routers: nodes.map((node) => (isUnheard(node) ? DOWN : mark(0))).join(""),
     loss: links.map(levelOf).join(""),
+    strained: [...links.keys()].filter((index) => directionsOf(links[index]).some(({ state }) => state !== "clear")),
     conflicts: [...nodes.keys()].filter((index) => !isUnheard(nodes[index]) && troubleOf(nodes[index])),
   };
   draw();

@@ -125,6 +125,11 @@ class DistrictMap {
     const points = this.trail.map((router) => this.points[router]);
     strokeLines(pen, [points], colour("night"), 5);
     strokeLines(pen, [points], colour("path"), 2);
+    // The path must not hide the link that holds it back.
+    for (const link of this.frame.strained ?? []) {
+      if (!this.links[link].every((end) => this.trail.includes(end))) continue;
+      strokeLines(pen, [this.links[link].map((end) => this.points[end])], loadColour(level(this.frame[this.layer], link)), 4);
+    }
     circle(pen, points.at(-1), 5);
     Object.assign(pen, { fillStyle: colour("path"), strokeStyle: colour("night"), lineWidth: 2 });
     pen.fill();

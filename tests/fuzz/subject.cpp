@@ -64,6 +64,7 @@ void Subject::apply(const Step& step) {
     case Step::Kind::station:
       router_.on_station(now_, now_, {Reader(step.bytes).array<6>()},
                          static_cast<StationEvent>(step.who % 3));
+      router_.on_radios(now_, {{.ssid = "Town", .channel = step.who}});
       break;
     case Step::Kind::saved:
       if (std::exchange(saving_, false)) router_.on_saved(now_, odd ? "no space" : "");

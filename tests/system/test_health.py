@@ -27,8 +27,8 @@ def scrape(*routers: Router) -> Samples:
 
 
 def assert_alerts(folder: Path, before: Samples, after: Samples, expected: set[str]) -> None:
-    """Twenty minutes of `before`, then `after`, in which counts of bytes go on rising by as much each minute. An
-    alert may fire at any time in the next fifteen."""
+    """Twenty minutes of `before`, then `after`, in which counts of bytes go on rising by as much each minute.
+    An alert may fire at any time in the next fifteen."""
     def values(samples: Samples, series: str, minutes: int) -> str:
         rise = samples.get(series, 0) - before.get(series, 0) if "_bytes_total" in series else 0
         return f"{samples[series]}+{max(rise, 0)}x{minutes}" if series in samples else f"_x{minutes + 1}"

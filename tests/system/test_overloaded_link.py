@@ -15,7 +15,8 @@ from test_live_map import search, wait_for_text
 def test_every_tool_names_the_link_that_a_phone_overloads(net: Network) -> None:
     server = add_internet(net)
     border = add_border(net, server, map_listen="127.0.0.1:9642", link_kbps=100_000)
-    quay, pier = net.router("quay", link_kbps=100_000, hostapd=[]), net.router("pier", link_kbps=500, hostapd=[])
+    quay = net.router("quay", link_kbps=100_000)
+    pier = net.router("pier", link_kbps=500, hostapd=[])
     net.link(border, quay)
     net.radio(quay, pier)
     net.air.run("tc qdisc add dev ch-quay root tbf rate 500kbit burst 8k latency 100ms")
@@ -51,7 +52,6 @@ def test_every_tool_names_the_link_that_a_phone_overloads(net: Network) -> None:
                 wait_for_text(browser, "verdict", "1 link overloaded")
                 wait_for_text(browser, "busy-links", "pier \u2192 quay: overloaded")
                 search(browser, phone.address, "What it sends is held back from pier to quay: overloaded")
-                browser.save_screenshot("/tmp/show/map.png")
 
             assert re.search(r"\d% +[1-9]\d+ms +[1-9][\d.]+%", pier.run(BUILD / "tidemeshctl", "neighbours"))
             trace = border.run(BUILD / "tidemeshctl", "trace", phone.address)

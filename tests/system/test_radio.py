@@ -145,10 +145,9 @@ def test_a_quiet_wpa3_phone_is_found_by_its_handshake_where_it_is_still_listed(n
 
 def test_a_phone_is_told_of_the_nearest_access_points_and_then_first_of_where_phones_go(net: Network) -> None:
     town = Town(net, 4, "802.11r")
-    town.start()
     home, west, far, east = town.routers
-    east.hostapd.stop()
-    east.start_hostapd("bridge=br-guest", "channel=11")
+    east.channel = 11
+    town.start()
     wait_for("three neighbours", lambda: [each["neighbours"] for each in home.ctl("status")["hostapd"]] == [3])
     phone = town.phone("phone", home)
     phone.lease()
@@ -156,11 +155,12 @@ def test_a_phone_is_told_of_the_nearest_access_points_and_then_first_of_where_ph
     def told() -> list[str]:
         return [bssid for bssid, _ in phone.ask_for_neighbours()]
 
-    wait_for("each channel", lambda: dict(phone.ask_for_neighbours()) == {west.bssid: 6, east.bssid: 11, far.bssid: 6})
+    assert dict(phone.ask_for_neighbours()) == {west.bssid: 6, east.bssid: 11, far.bssid: 6}
     assert told()[-1] == far.bssid
     for router in [far, home]:
         phone.roam(router)
-        wait_for("the handover", lambda: [each for each in town.routers if each.hosts(phone.address)] == [router])
+        wait_for("the handover",
+                 lambda: [each for each in town.routers if each.hosts(phone.address)] == [router])
     wait_for("the far one to come first", lambda: told()[:1] == [far.bssid])
 
     # The next daemon takes out what this one put in, and leaves the operator's own entry.

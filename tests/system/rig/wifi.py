@@ -39,7 +39,7 @@ SECURITY = {
     # Many drivers have no control port, and hostapd then reads the handshake from the bridge.
     "wpa2-no-control-port": _rsn("WPA-PSK", "driver_params=control_port=0"),
     "802.11r": _rsn("FT-PSK", "mobility_domain=7469", "nas_identifier=lamppost", "ft_psk_generate_local=1",
-                    "ft_over_ds=0"),
+                    "ft_over_ds=0", "wpa_key_mgmt=WPA-PSK FT-PSK"),
     "wpa3": _rsn("SAE", protected=True),
     "owe": _rsn("OWE", protected=True),
 }
@@ -90,6 +90,7 @@ class Lamppost(Router):
     def __init__(self, name: str, folder: Path, number: int, security: Security) -> None:
         super().__init__(name, folder)
         self.security = security
+        self.channel = ACCESS_CHANNEL
         self.mesh_radio = Radio(self, "mesh0", "mp", f"02:00:00:0b:00:{number:02x}")
         self.bssid = Radio(self, "wlan0", "__ap", f"02:00:00:0a:00:{number:02x}").mac
         self.mesh.append("mesh0")
@@ -101,7 +102,7 @@ class Lamppost(Router):
     def start_hostapd(self, *extra: str) -> None:
         """Without 802.11n. Its request to aggregate frames can outrun the phone's key, and mac80211 then holds
         every frame for a second."""
-        lines = ["interface=wlan0", "ssid=Town", f"channel={ACCESS_CHANNEL}", "hw_mode=g", "wmm_enabled=1",
+        lines = ["interface=wlan0", "ssid=Town", f"channel={self.channel}", "hw_mode=g", "wmm_enabled=1",
                  "ctrl_interface=/var/run/hostapd", *self.security.point, *extra]
         self.hostapd = self.spawn("hostapd", "hostapd", "-t", self.write("hostapd.conf", "\n".join(lines)))
         self.hostapd.wait_for_output("AP-ENABLED")
