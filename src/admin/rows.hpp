@@ -53,14 +53,14 @@ struct Link {
   uint8_t percent_in = 0;  // of frames that arrive at the first attempt
   uint8_t percent_out = 0;
   // The same at both ends. It tells apart several links between two routers, and is 0 if there is only one.
-  uint8_t tag = 0;
+  uint32_t tag = 0;
   std::optional<mesh::LinkLoad> load;  // toward the peer, unless it is idle
   auto fields() { return std::tie(peer, percent_in, percent_out, tag, load); }
 };
 
 struct Row {
   // A router with more sends the rest in further rows, which have no health.
-  static constexpr size_t kMostLinks = 20;
+  static constexpr size_t kMostLinks = 18;
 
   uint32_t hardware = 0;  // as RouterId::hardware
   std::string name;

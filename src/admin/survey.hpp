@@ -49,7 +49,7 @@ class Survey {
   void ask(Duration limit);
   std::vector<Buffer> own_rows(bool links) const;
   std::vector<Link> own_links() const;
-  uint8_t tag_of(NeighbourId neighbour) const;
+  uint32_t tag_of(NeighbourId neighbour) const;
   void on_rows(const std::vector<Buffer>& rows, size_t bytes);
 
   Context& context_;

@@ -11,6 +11,8 @@ from rig.waiting import repeating
 from test_health import assert_alerts, scrape
 from test_live_map import search, wait_for_text
 
+ENDS = ("from_source", "from_target")
+
 
 def test_every_tool_names_the_link_that_a_phone_overloads(net: Network) -> None:
     server = add_internet(net)
@@ -59,3 +61,19 @@ def test_every_tool_names_the_link_that_a_phone_overloads(net: Network) -> None:
             flooded = wait_for("a full load", lambda: [samples for samples in [scrape(pier)] for name in samples
                                                        if "link_load" in name and samples[name] >= 0.5])[0]
     assert_alerts(net.folder, well, flooded, {"LinkOverloaded", "LinkFull"})
+
+
+def test_of_two_links_between_two_routers_only_the_one_in_use_shows_a_load(net: Network) -> None:
+    a, b = net.line(2)
+    net.radio(a, b)
+    net.start(a, b)
+    near, far = net.phone("near", a), net.phone("far", b)
+    for phone in (near, far):
+        phone.lease(renew=True)
+    near.spawn("ping", "ping", "-q", "-i", "0.05", "-s", "1000", far.address)
+
+    def links_in_use() -> list[int]:
+        links = [link["properties"] for link in a.ctl("topology")["links"] if link["cost"] < 4096]
+        return [len(links), *(sum(link[end]["kbps"] > 0 for link in links) for end in ENDS)]
+
+    wait_for("one of the two to carry each way", lambda: links_in_use() == [2, 1, 1])
