@@ -46,16 +46,15 @@ def test_every_tool_names_the_link_that_a_phone_overloads(net: Network) -> None:
     with phone.socket(kind=socket.SOCK_DGRAM) as flood, server.socket(kind=socket.SOCK_DGRAM) as sink:
         sink.bind((SERVER, 5001))
         with repeating(send, 0.01):
+            wait_for("a wait and drops", lambda: re.search(r"\d% +[1-9]\d+ms +[3-9]\d[\d.]*%",
+                                                           pier.run(BUILD / "tidemeshctl", "neighbours")))
             with border.inside(), chromium() as browser:
-                wait_for("drops", lambda: any(each["traffic"] and each["traffic"]["dropped"] > 0.3
-                                              for each in pier.ctl("neighbours")))
                 wait_for("that link alone", lambda: list(strained()) == [("pier", "quay")])
                 browser.get("http://127.0.0.1:9642/")
                 wait_for_text(browser, "verdict", "1 link overloaded")
                 wait_for_text(browser, "busy-links", "pier \u2192 quay: overloaded")
                 search(browser, phone.address, "What it sends is held back from pier to quay: overloaded")
 
-            assert re.search(r"\d% +[1-9]\d+ms +[1-9][\d.]+%", pier.run(BUILD / "tidemeshctl", "neighbours"))
             trace = border.run(BUILD / "tidemeshctl", "trace", phone.address)
             assert re.findall(r"^\d+ +(\w+) .* to (\w+); HELD BACK", trace, re.M) == [("pier", "quay")]
             flooded = wait_for("a full load", lambda: [samples for samples in [scrape(pier)] for name in samples
