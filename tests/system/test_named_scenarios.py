@@ -33,3 +33,16 @@ def test_every_promise_holds(scenario: Path, tmp_path: Path) -> None:
 @pytest.mark.lab
 def test_the_kernels_tcp_meets_what_is_expected_of_the_model(tmp_path: Path) -> None:
     check(SOURCE / "tests/scenarios/downloads.jsonl", tmp_path, "--kernel-tcp")
+
+
+@pytest.mark.lab
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel takes longer to verify the programs")
+def test_a_very_slow_router_has_its_leases_five_seconds_after_a_restart(tmp_path: Path) -> None:
+    lines = [{"scenario": "slow-restart", "seconds": 10, "pool": "100.64.0.0/26"},
+             {"router": 0, "x": 0, "y": 0}, {"router": 1, "x": 0, "y": 0}, {"link": [0, 1]},
+             {"t": 0, "do": "join", "phone": 0, "at": 0, "make": "android"},
+             {"t": 3, "do": "slow", "routers": [0], "factor": 80},
+             {"t": 3, "do": "restart", "routers": [0]}]
+    scenario = tmp_path / "scenario.jsonl"
+    scenario.write_text("".join(json.dumps(line) + "\n" for line in lines))
+    check(scenario, tmp_path, "--tail", "1")
