@@ -6,11 +6,25 @@ using Entry = mesh::Borders::Entry;
 
 Border::Border(Context& context, babel::Speaker& speaker, mesh::Standings& standings, mesh::Borders& borders)
     : context_(context), speaker_(speaker), standings_(standings), borders_(borders) {
-  borders.watch([this] { review(); });
+  borders.watch([this] {
+    review();
+    if (on_network_exits) on_network_exits(network_exits(borders_));
+  });
 }
 
 void Border::on_upstream(Upstreams states) {
   checked_ = states;
+  review();
+}
+
+void Border::set_networks(const std::set<Prefix>& networks) {
+  constexpr size_t kMost = mesh::Standing::kMostNetworks;
+  std::vector kept(networks.begin(), std::next(networks.begin(), std::min(networks.size(), kMost)));
+  if (std::exchange(networks_, kept) == kept) return;
+  if (networks.size() > kMost)
+    context_.problem(
+        "border_networks_full",
+        "over 32 networks lie behind this border, so phones that use another cannot reach the rest");
   review();
 }
 
@@ -22,7 +36,7 @@ void Border::review() {
   const bool offers = admitted_ && context_.may_be_border(context_.id.hardware());
   Entry own{.upstream = offers ? *checked_ : Upstreams(), .preference = context_.settings.uplink_preference};
   if (prefix_elsewhere_) own.upstream.v6 = Upstream::down;
-  standings_.publish(own.upstream, own.preference);
+  standings_.publish(own.upstream, own.preference, networks_);
   announce(true, own);
   if (context_.settings.pool.ipv6) announce(false, own);
 }

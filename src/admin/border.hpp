@@ -1,5 +1,6 @@
 #pragma once
 
+#include "admin/network_exits.hpp"
 #include "admin/rows.hpp"
 #include "mesh/borders.hpp"
 
@@ -13,6 +14,8 @@ class Border {
 
   // The first call makes this router a border.
   void on_upstream(Upstreams states);
+  // Those that phones may reach behind this border.
+  void set_networks(const std::set<Prefix>& networks);
   // Its settings, or the other borders, have changed.
   void review();
 
@@ -24,6 +27,9 @@ class Border {
   Upstreams ways_out() const;
   Upstream way_out() const { return ways_out().worst(); }
 
+  // On any router, whenever they may have changed.
+  std::function<void(const NetworkExits&)> on_network_exits;
+
  private:
   bool has_room() const;
   void look_for_the_prefix();
@@ -34,6 +40,7 @@ class Border {
   mesh::Standings& standings_;
   const mesh::Borders& borders_;
   std::optional<Upstreams> checked_;
+  std::vector<Prefix> networks_;
   bool admitted_ = false;
   bool ipv6_has_worked_ = false;
   bool prefix_elsewhere_ = false;  // the provider routes the district's IPv6 to another border

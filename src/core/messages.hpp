@@ -25,6 +25,9 @@ concept Record = requires(T value) {
 inline void put(Writer& out, uint32_t number) { out.varint(number); }
 inline void put(Writer& out, Ipv4 address) { out.u32(address.value); }
 inline void put(Writer& out, Mac mac) { out.put(mac.bytes); }
+inline void put(Writer& out, const Prefix& prefix) {
+  out.u8(prefix.v4 ? 1 : 0).u8(prefix.length).put(Bytes(prefix.bytes).first(prefix.v4 ? 4 : 16));
+}
 inline void put(Writer& out, RouterId id) { out.u64(id.value); }
 inline void put(Writer& out, Bytes bytes) { out.varint(bytes.size()).put(bytes); }
 inline void put(Writer& out, const std::string& text) { put(out, Bytes(Buffer(text.begin(), text.end()))); }
@@ -38,6 +41,12 @@ inline void put(Writer& out, Duration span) {
 
 inline void get(Reader& in, Ipv4& address) { address = {in.u32()}; }
 inline void get(Reader& in, Mac& mac) { mac = {in.array<6>()}; }
+inline void get(Reader& in, Prefix& prefix) {
+  const bool v4 = in.u8() != 0;
+  const uint8_t length = in.u8();
+  if (length > (v4 ? 32 : 128)) return in.fail();
+  prefix = v4 ? Prefix::of(Ipv4{in.u32()}, length) : Prefix::of(Ipv6{in.array<16>()}, length);
+}
 inline void get(Reader& in, RouterId& id) { id = {in.u64()}; }
 inline void get(Reader& in, Bytes& bytes) { bytes = in.take(in.varint()); }  // a view into the message
 inline void get(Reader& in, std::string& text) {

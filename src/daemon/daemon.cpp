@@ -125,6 +125,9 @@ void Daemon::make_router(Buffer leases) {
   router_->admin(os::now()).installation.uplink_kbps = [this] {
     return std::pair(rate_in_.kbps(), rate_out_.kbps());
   };
+  router_->admin(os::now()).border.on_network_exits = [this](const admin::NetworkExits& exits) {
+    kernel_.programs.set_network_exits(exits);
+  };
   updater_.emplace(config_.state_dir, config_.settings, *router_, loop_, [this] { return status(); });
   control_->serve({&*router_, &*commands_, [this] { return status(); }, &*updater_});
   interfaces_.set_outbound(admin::outbound_addresses(config_.settings.pool, hardware_));
@@ -302,7 +305,10 @@ void Daemon::on_links() {
     if (const bool up = link != nullptr && link->up; std::exchange(access_up_, up) != up)
       os::log_line(link == nullptr ? "waiting for " + name : name + (up ? " is up" : " is down"));
   }
-  if (uplink_) uplink_->follow(interfaces_);
+  if (uplink_) {
+    uplink_->follow(interfaces_);
+    router_->admin(os::now()).border.set_networks(uplink_->networks());
+  }
   update_hostapd();
 }
 

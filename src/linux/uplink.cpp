@@ -38,6 +38,24 @@ void Uplink::follow(const Interfaces& interfaces) {
   for (Family& family : families_) family.due = {};
 }
 
+std::set<Prefix> Uplink::networks() const {
+  std::vector<Prefix> open = opened_by(settings_, policy_.open_prefixes);
+  std::ranges::copy(resolvers_of(settings_), std::back_inserter(open));
+  std::set<Prefix> networks;
+  for (const Prefix& to : surroundings_.nearby) {
+    for (const Prefix& each : open) {
+      if (each.contains(to) || to.contains(each)) networks.insert(each.length > to.length ? each : to);
+    }
+  }
+  // Shorter prefixes come first.
+  std::set<Prefix> widest;
+  for (const Prefix& network : networks) {
+    if (std::ranges::none_of(widest, [&](const Prefix& each) { return each.contains(network); }))
+      widest.insert(network);
+  }
+  return widest;
+}
+
 void Uplink::update_firewall() { firewall_.want(firewall_chains(settings_, name_, policy_, surroundings_)); }
 
 // The kernel does this itself, but not for an address with a peer, as PPP's has. An uplink that has no

@@ -29,6 +29,8 @@ class Uplink {
   void follow(const Interfaces& interfaces);
   Time poll(Time now);
   Upstreams states() const { return told_; }
+  // What lies behind this border that phones may reach.
+  std::set<Prefix> networks() const;
   // Why the firewall cannot be loaded, or empty.
   const std::string& fault() const { return firewall_.fault(); }
 

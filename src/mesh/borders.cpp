@@ -33,7 +33,8 @@ std::vector<Borders::Entry> Borders::list() const {
     }
     latest = recency;
     entries.push_back({id.hardware(), known.standing.upstream, known.standing.preference,
-                       known.lost ? std::nullopt : mesh_.find(id), known.standing.translates});
+                       known.lost ? std::nullopt : mesh_.find(id), known.standing.translates,
+                       known.standing.networks});
   }
   return entries;
 }

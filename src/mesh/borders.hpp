@@ -15,6 +15,7 @@ class Borders {
     uint8_t preference = 0;
     std::optional<Anchor> anchor;  // while it is in reach; kSelf if it is this router
     bool translates = false;
+    std::vector<Prefix> networks;
     auto rank(bool v4) const { return std::tuple(upstream.of(v4), !upstream.silent(v4), preference); }
     bool operator==(const Entry&) const = default;
   };

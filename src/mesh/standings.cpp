@@ -10,18 +10,24 @@ constexpr Duration kFresh = 5s;
 constexpr Duration kSurelyKept = Standings::kKeptOutOfReach / 2;
 // So that a border that keeps restarting pushes out no other.
 constexpr ptrdiff_t kMostRuns = 4;
-constexpr size_t kMostInMessage = 48;
+constexpr size_t kMostBytesInMessage = 768;
 
-bool in_range(const Upstreams& upstream) { return upstream.best() <= Upstream::working; }
+bool in_range(const Standing& standing) {
+  return standing.upstream.best() <= Upstream::working && standing.networks.size() <= Standing::kMostNetworks;
+}
+
+// Roughly. A message has room for a third more.
+size_t size_of(const Standing& standing) { return 16 + 18 * standing.networks.size(); }
 
 }  // namespace
 
-void Standings::publish(Upstreams upstream, uint8_t preference) {
+void Standings::publish(Upstreams upstream, uint8_t preference, const std::vector<Prefix>& networks) {
   const auto own = known_.find(context_.id);
   const Standing last = own == known_.end() ? Standing{} : own->second.standing;
   const bool translates = context_.settings.translates;
-  if (last.upstream != upstream || last.preference != preference || last.translates != translates)
-    take({context_.id, last.serial + 1, upstream, preference, translates}, std::nullopt);
+  if (last.upstream != upstream || last.preference != preference || last.translates != translates ||
+      last.networks != networks)
+    take({context_.id, last.serial + 1, upstream, preference, translates, networks}, std::nullopt);
 }
 
 bool Standings::reaches(RouterId id) const {
@@ -128,13 +134,16 @@ void Standings::tell_soon(NeighbourId neighbour) {
 void Standings::tell(NeighbourId neighbour) {
   Peer& peer = peers_.at(neighbour);
   Told told{.number = ++last_number_};
-  size_t under_way = std::ranges::count_if(peer.owed, [](const auto& each) { return each.second != 0; });
+  size_t under_way = 0;
+  for (const auto& [id, first_number] : peer.owed) {
+    if (first_number != 0) under_way += size_of(known_.at(id).standing);
+  }
   for (auto& [id, first_number] : peer.owed) {
     const Known& known = known_.at(id);
     const bool worth_telling = !known.lost || context_.now - known.heard < kFresh;
-    if (first_number == 0 && worth_telling && under_way < kMostInMessage) {
+    if (first_number == 0 && worth_telling && under_way + size_of(known.standing) <= kMostBytesInMessage) {
       first_number = told.number;
-      ++under_way;
+      under_way += size_of(known.standing);
     }
     if (first_number != 0) told.standings.push_back(known.standing);
   }
@@ -149,7 +158,7 @@ void Standings::tell(NeighbourId neighbour) {
 void Standings::on_message(NeighbourId from, const Told& told) {
   mesh_.send_request(from, encode(Heard{told.number}));
   for (const Standing& standing : told.standings) {
-    if (standing.id != context_.id && in_range(standing.upstream)) take(standing, from);
+    if (standing.id != context_.id && in_range(standing)) take(standing, from);
   }
 }
 

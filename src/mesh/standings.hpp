@@ -11,12 +11,15 @@ namespace tidemesh::mesh {
 
 // What one run of a border's daemon says of its uplink.
 struct Standing {
+  static constexpr size_t kMostNetworks = 32;
+
   RouterId id;
   uint32_t serial = 0;  // rises with each change
   Upstreams upstream;
   uint8_t preference = 0;
   bool translates = false;
-  auto fields() { return std::tie(id, serial, upstream, preference, translates); }
+  std::vector<Prefix> networks;  // that lie behind it, for phones
+  auto fields() { return std::tie(id, serial, upstream, preference, translates, networks); }
 };
 
 // Floods the borders' standings. Phones have no way out until a failure is known, so each goes on at once, by
@@ -47,7 +50,7 @@ class Standings {
 
   Standings(Context& context, Mesh& mesh) : context_(context), mesh_(mesh) {}
 
-  void publish(Upstreams upstream, uint8_t preference);
+  void publish(Upstreams upstream, uint8_t preference, const std::vector<Prefix>& networks = {});
   const auto& known() const { return known_; }
   // Whether a standing, or the next hop toward its router, has changed since the last call.
   bool take_change() { return std::exchange(changed_, false); }

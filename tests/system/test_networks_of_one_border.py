@@ -1,30 +1,66 @@
 """A network that lies behind only one of several borders."""
 
+import contextlib
+
 import pytest
 
-from rig import POOL, Network, Transfer
-from rig.providers import Providers
+from rig import POOL, Network, Node, Router, Transfer
+from rig.border import POOL6
+from rig.providers import Connections, Providers, calling
 
-OFFICE = "192.168.7.2"
+OFFICE, OFFICE6 = "192.168.7.2", "fd00:7::2"
+
+
+def add_office(net: Network, border: Router) -> Node:
+    office = net.node("office")
+    net.wire(border, "lan0", office, "eth0")
+    border.run("ip address add 192.168.7.1/24 dev lan0")
+    border.run("ip address add fd00:7::1/64 dev lan0 nodad")
+    border.sysctl("net.ipv4.conf.lan0.forwarding", 1)
+    office.run(f"ip address add {OFFICE}/24 dev eth0")
+    office.run(f"ip address add {OFFICE6}/64 dev eth0 nodad")
+    office.run(f"ip route add {POOL} via 192.168.7.1")
+    office.run(f"ip route add {POOL6} via fd00:7::1")
+    return office
 
 
 @pytest.mark.parametrize("inbound", [False, True], ids=["to_it", "from_it"])
-@pytest.mark.parametrize("preference", [200, pytest.param(100, marks=pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="an exit is chosen with no regard to the destination"))])
+@pytest.mark.parametrize("preference", [200, 100])
 def test_a_network_behind_one_border_works_for_a_phone_beside_another(net: Network, preference: int,
                                                                       inbound: bool) -> None:
-    district, office = Providers(net), net.node("office")
+    district = Providers(net)
     border = district.borders[1]
-    net.wire(border, "lan0", office, "eth0")
-    border.run("ip address add 192.168.7.1/24 dev lan0")
-    border.sysctl("net.ipv4.conf.lan0.forwarding", 1)
-    office.run(f"ip address add {OFFICE}/24 dev eth0")
-    office.run(f"ip route add {POOL} via 192.168.7.1")
+    office = add_office(net, border)
     border.settings.update(open_prefixes=["192.168.7.0/24"], inbound_from=["lan0"],
                            uplink_preference=preference)
     net.start(*district.routers)
     phone = net.phone("phone", district.lamps[0])
     phone.lease(renew=True)
     district.wait_for_exit(phone, border if preference > 100 else district.borders[0])
+    office.wait_to_ping(phone.address) if inbound else phone.wait_to_ping(OFFICE)
     with Transfer(phone, phone.address, office) if inbound else Transfer(office, OFFICE, phone) as transfer:
         transfer.wait_for_progress("the start")
+
+
+def test_connections_to_a_spare_borders_network_outlast_roams_and_restarts(net: Network) -> None:
+    """Every border opens the network, as it does a portal's, but only one has a route to it."""
+    district = Providers(net)
+    spare = district.borders[1]
+    for border in district.borders:
+        border.settings.update(open_prefixes=["192.168.0.0/16", OFFICE6])
+    phone = district.start()
+    spare.reload(uplink_preference=50)
+    office = add_office(net, spare)
+    with contextlib.ExitStack() as stack:
+        made = Connections([])
+        for address in [OFFICE, OFFICE6]:
+            phone.wait_to_ping(address)
+            made.each.append(stack.enter_context(calling(office, address, phone)))
+            made.each.append(stack.enter_context(Transfer(office, address, phone)))
+        for router in [district.borders[0], spare, district.lamps[2]]:
+            phone.roam(router)
+            made.wait_for_progress(f"a roam to {router.name}")
+        for router in [spare, district.lamps[2]]:
+            router.stop()
+            net.start(router)
+            made.wait_for_progress(f"a restart of {router.name}")

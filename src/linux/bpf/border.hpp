@@ -88,6 +88,13 @@ INLINE int leave_district(__sk_buff* frame, const Packet& packet) {
   return come_in_by_hub(frame);
 }
 
+// Of a packet from the pool for a network that lies behind only some borders. Otherwise 0.
+INLINE __u32 exit_of_network(const Packet& packet) {
+  const Destination key{kDestinationBits, packet.v6, packet.destination};
+  const __u32* exit = lookup<__u32>(&network_exits, &key);
+  return exit != nullptr && !packet.options && index_of(packet, packet.source) != kOutside ? *exit : 0;
+}
+
 enum class Passage : __u32 { refused, usual, after_pause };
 
 VERIFIED_ONCE Passage let_flow_out(__u32 owner, __u32 fingerprint, Role role, bool guess) {
@@ -110,7 +117,8 @@ INLINE void allow_reset(__sk_buff* frame, const Packet& packet, __u32 fingerprin
 // Records the flow, so that its phone's next router can find it. False if the packet is a wrong guess.
 INLINE bool may_let_out(__sk_buff* frame, const Packet& packet) {
   const __u32 owner = owner_of(packet, packet.source);
-  if (owner == 0) return true;
+  // A UDP flow is all of a socket's peers, and the others may have another exit.
+  if (owner == 0 || (packet.protocol != IPPROTO_TCP && exit_of_network(packet) != 0)) return true;
   const FlowOfPacket flow = flow_of(frame, packet, owner);
   const bool guess = packet.wrapping.has(Wrapping::kGuess);
   const Passage passage = let_flow_out(owner, flow.fingerprint, flow.role, guess);

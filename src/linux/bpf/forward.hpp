@@ -69,7 +69,10 @@ INLINE Outcome forward(__sk_buff* frame, Packet& packet, __u8 ttl) {
   Match match = Match::none;
   if (!packet.wrapped) {
     match = find_hop(packet, hop);
-    if (kEntrance != Entrance::mesh && match != Match::longer) {
+    const bool needs_exit = kEntrance != Entrance::mesh && match != Match::longer;
+    if (const __u32 exit = needs_exit ? exit_of_network(packet) : 0) {
+      packet.wrapping = {exit};
+    } else if (needs_exit) {
       const Snag snag =
           kEntrance == Entrance::hub ? steer_at_hub(frame, packet, hop) : steer_usual(frame, packet);
       if (snag != Snag::none) return {.snag = snag};

@@ -22,6 +22,8 @@ MAP(prefixes, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kPrefixes, Destination, 
 MAP(routers, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kAnchors, __u32, __u16);
 MAP(own_addresses, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kOwnAddresses, Address, __u8);
 MAP(networks, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kNetworks, PrefixKey, Reach);
+// admin::NetworkExits, in the form of a flow's exit. It holds the networks of all standings twice over.
+MAP(network_exits, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, 65536, Destination, __u32);
 // MAC addresses, in the form of Tables::phones.
 MAP(bans, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kBans, __u64, __u8);
 // To places in Tables::hops and Tables::outlets.

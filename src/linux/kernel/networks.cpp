@@ -1,18 +1,6 @@
 #include "linux/kernel/networks.hpp"
 
 namespace tidemesh::os {
-namespace {
-
-// The ranges of RFC 6890 that a site or its provider may use and the internet does not route.
-constexpr std::array kPrivate{"0.0.0.0/8",      "10.0.0.0/8",    "100.64.0.0/10", "127.0.0.0/8",
-                              "169.254.0.0/16", "172.16.0.0/12", "192.0.0.0/24",  "192.168.0.0/16",
-                              "198.18.0.0/15",  "fc00::/7"};
-
-bool is_private(const Prefix& address) {
-  return std::ranges::any_of(private_ranges(), [&](const Prefix& range) { return range.contains(address); });
-}
-
-}  // namespace
 
 std::optional<Prefix> address_in(std::string_view uri) {
   const size_t start = uri.find("//");
@@ -24,13 +12,6 @@ std::optional<Prefix> address_in(std::string_view uri) {
   }
   const std::optional<Ipv4> address = parse_ipv4(host.substr(0, host.find_first_of(":/?#")));
   return address ? std::optional(Prefix::of(*address, 32)) : std::nullopt;
-}
-
-std::vector<Prefix> private_ranges() {
-  std::vector<Prefix> ranges;
-  ranges.reserve(kPrivate.size());
-  for (const char* range : kPrivate) ranges.push_back(*parse_prefix(range));
-  return ranges;
 }
 
 std::vector<Prefix> resolvers_of(const Settings& settings) {

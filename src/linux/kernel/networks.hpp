@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/private_ranges.hpp"
 #include "core/settings.hpp"
 #include "linux/bpf/tables.hpp"
 
@@ -14,7 +15,6 @@ using Networks = std::map<Prefix, bpf::Reach>;
 
 // The host of a URI, if it is written as an address.
 std::optional<Prefix> address_in(std::string_view uri);
-std::vector<Prefix> private_ranges();
 std::vector<Prefix> resolvers_of(const Settings& settings);
 // `open`, and the portal if it is named by its address.
 std::vector<Prefix> opened_by(const Settings& settings, std::vector<Prefix> open);

@@ -10,6 +10,7 @@
 #include <cstring>
 
 #include "admin/management.hpp"
+#include "linux/bpf/flow_store.hpp"
 #include "linux/io/text.hpp"
 #include "linux/kernel/put_entry.hpp"
 
@@ -52,6 +53,11 @@ bpf::PrefixKey key_of(const Prefix& prefix) {
   bpf::PrefixKey key{.length = prefix.length + (prefix.v4 ? 96U : 0U)};
   std::memcpy(&key.address, address.bytes().data(), sizeof key.address);
   return key;
+}
+
+bpf::Destination destination_of(const Prefix& prefix) {
+  const auto [length, address] = key_of(prefix);
+  return {bpf::kDestinationBits - 128 + length, prefix.v4 ? 0U : 1U, address};
 }
 
 template <typename Value>
@@ -112,6 +118,7 @@ Programs::Programs(const Pool& pool, bool border) {
   prefixes_ = map("prefixes");
   own_addresses_ = map("own_addresses");
   networks_ = map("networks");
+  network_exits_ = map("network_exits");
   routers_ = map("routers");
   places_ = map("places");
   bans_ = map("bans");
@@ -161,8 +168,7 @@ std::map<std::string_view, uint64_t> Programs::counters() {
 }
 
 void Programs::set_prefix(const Prefix& prefix, std::optional<uint8_t> hop) {
-  const auto [length, address] = key_of(prefix);
-  const bpf::Destination key{bpf::kDestinationBits - 128 + length, prefix.v4 ? 0U : 1U, address};
+  const bpf::Destination key = destination_of(prefix);
   std::optional<bpf::PrefixRoute> route;
   if (hop) route = {*hop, static_cast<__u8>(prefix.length == 0)};
   set_entry(prefixes_, &key, route, "cannot add a route");
@@ -203,6 +209,18 @@ void Programs::set_networks(const Networks& networks) {
   for (const auto& [prefix, reach] : std::exchange(known_networks_, networks)) {
     const bpf::PrefixKey key = key_of(prefix);
     if (!networks.contains(prefix)) bpf_map_delete_elem(networks_.get(), &key);
+  }
+}
+
+void Programs::set_network_exits(const std::map<Prefix, std::optional<uint32_t>>& exits) {
+  if (exits == known_network_exits_) return;
+  for (const auto& [network, exit] : exits) {
+    const bpf::Destination key = destination_of(network);
+    set_entry(network_exits_, &key, std::optional(bpf::exit_code(exit)), "cannot give a network its exit");
+  }
+  for (const auto& [network, exit] : std::exchange(known_network_exits_, exits)) {
+    const bpf::Destination key = destination_of(network);
+    if (!exits.contains(network)) bpf_map_delete_elem(network_exits_.get(), &key);
   }
 }
 

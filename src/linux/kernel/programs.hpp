@@ -51,6 +51,7 @@ class Programs {
   void set_garden(const std::vector<Prefix>& prefixes);
   void set_networks(const Networks& networks);
   const Networks& networks() const { return known_networks_; }
+  void set_network_exits(const std::map<Prefix, std::optional<uint32_t>>& exits);
   // Only a change in them has meaning.
   uint64_t replies(bool v4) { return tables().replies[v4 ? 1 : 0]; }
   uint64_t uplink_replies() { return replies(false) + replies(true); }
@@ -73,6 +74,7 @@ class Programs {
   Fd prefixes_;
   Fd own_addresses_;
   Fd networks_;
+  Fd network_exits_;
   Fd routers_;
   Fd places_;
   Fd bans_;
@@ -88,6 +90,7 @@ class Programs {
   Program copy_report_;
   std::set<Prefix> own_;
   Networks known_networks_;
+  std::map<Prefix, std::optional<uint32_t>> known_network_exits_;
   std::vector<Prefix> known_garden_;
 };
 

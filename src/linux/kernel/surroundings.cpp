@@ -122,13 +122,31 @@ void read_uplink(Netlink& netlink, const Pool& pool, const Roles& roles, Surroun
   found.uplink_addresses = std::move(own);
 }
 
+bool has_role(const Link& link, const Roles& roles) {
+  return link.name == roles.access || link.name == roles.uplink ||
+         std::ranges::count(roles.mesh, link.name) != 0;
+}
+
+void read_nearby(Netlink& netlink, const std::vector<Link>& links, const Roles& roles, Surroundings& found) {
+  constexpr size_t kMost = 1024;
+  // A shorter prefix than fc00::/7 is a way to the internet.
+  constexpr uint8_t kShortest = 7;
+  netlink.dump<rtmsg>(RTM_GETROUTE, [&](const rtmsg& route, const Attributes& attributes) {
+    if (route.rtm_family != AF_INET && route.rtm_family != AF_INET6) return;
+    if (route.rtm_type != RTN_UNICAST && route.rtm_type != RTN_LOCAL) return;
+    if (route.rtm_dst_len < kShortest || (route.rtm_flags & RTNH_F_LINKDOWN) != 0) return;
+    const auto link = std::ranges::find(links, attributes.get<int>(RTA_OIF), &Link::index);
+    if (link == links.end() || link->name == kHubName || has_role(*link, roles)) return;
+    const Prefix to = attributes.prefix(RTA_DST, route.rtm_family, route.rtm_dst_len);
+    if ((to.v4 || !Ipv6{to.bytes}.link_local()) && found.nearby.size() < kMost) found.nearby.insert(to);
+  });
+  found.nearby.insert(found.uplink_subnets.begin(), found.uplink_subnets.end());
+}
+
 // Roles that no frame could reach.
-void read_stacking(Netlink& netlink, const Roles& roles, Surroundings& found) {
-  const std::vector<Link> links = read_links(netlink);
+void read_stacking(const std::vector<Link>& links, const Roles& roles, Surroundings& found) {
   for (const Link& link : links) {
-    if (link.name != roles.access && link.name != roles.uplink &&
-        std::ranges::count(roles.mesh, link.name) == 0)
-      continue;
+    if (!has_role(link, roles)) continue;
     if (const auto bridge = std::ranges::find(links, link.bridge, &Link::index); bridge != links.end()) {
       found.faults.push_back(fmt::format(
           "{} is a port of the bridge {}, which takes its frames; take it out, or name the bridge", link.name,
@@ -146,8 +164,11 @@ void read_stacking(Netlink& netlink, const Roles& roles, Surroundings& found) {
 Surroundings read_surroundings(Netlink& netlink, const Pool& pool, const Roles& roles) {
   Surroundings found;
   read_others_rules(netlink, pool, roles, found);
-  read_stacking(netlink, roles, found);
-  if (!roles.uplink.empty()) read_uplink(netlink, pool, roles, found);
+  const std::vector<Link> links = read_links(netlink);
+  read_stacking(links, roles, found);
+  if (roles.uplink.empty()) return found;
+  read_uplink(netlink, pool, roles, found);
+  read_nearby(netlink, links, roles, found);
   return found;
 }
 

@@ -25,7 +25,9 @@ struct Surroundings {
   std::set<uint32_t> marks;  // by which rules may send phones to the uplink
   std::set<Prefix> uplink_subnets;
   std::set<Prefix> uplink_addresses;  // of IPv4, however many
-  std::set<Prefix> own_in_pool;       // phones' IPv4 addresses that the kernel takes for its own
+  // The uplink's subnets, and up to 1,024 networks and own addresses on interfaces that have no role.
+  std::set<Prefix> nearby;
+  std::set<Prefix> own_in_pool;  // phones' IPv4 addresses that the kernel takes for its own
 };
 
 Surroundings read_surroundings(Netlink& netlink, const Pool& pool, const Roles& roles);

@@ -110,6 +110,65 @@ TEST_F(ListOfBorders, ABorderThatKeepsRestartingIsListedOnceAsItsLatestRun) {
   EXPECT_LE(net_[9].standings.known().size(), 5);
 }
 
+Prefix office() { return *parse_prefix("192.168.7.0/24"); }
+
+// A third border, in the middle, has no network.
+class NetworksOfBorders : public ListOfBorders {
+ protected:
+  NetworksOfBorders() { say(5, working); }
+
+  void offer(size_t border, const std::vector<Prefix>& networks, uint8_t preference = 100) {
+    net_[border].standings.publish(working, preference, networks);
+    net_.run(1s);
+  }
+  std::optional<ExitId> exit_at(size_t router, const Prefix& network = office()) {
+    return admin::network_exits(net_[router].borders)[network];
+  }
+};
+
+TEST_F(NetworksOfBorders, AllRoutersChooseTheSameOfTheBordersThatHaveOne) {
+  offer(11, {office()}, 50);
+  EXPECT_EQ(exit_at(0), east_);
+  offer(0, {*parse_prefix("192.168.0.0/16")}, 50);
+  EXPECT_EQ(exit_at(0), west_);
+  EXPECT_EQ(exit_at(11), west_);
+  offer(11, {office()}, 60);
+  EXPECT_EQ(exit_at(0), east_);
+  net_.cut(10, 11);
+  net_.run(10s);
+  EXPECT_EQ(exit_at(10), west_);
+}
+
+TEST_F(NetworksOfBorders, OneThatAllOrNoneHaveTakesTheUsualExit) {
+  for (const size_t border : {0, 5, 11}) offer(border, {office()});
+  EXPECT_EQ(exit_at(3), std::nullopt);
+  for (const size_t border : {0, 5}) offer(border, {});
+  EXPECT_EQ(exit_at(3), east_);
+  offer(11, {});
+  EXPECT_EQ(exit_at(3), std::nullopt);
+}
+
+TEST_F(NetworksOfBorders, OnlyAPrivateOneWaitsForItsLostBorder) {
+  const Prefix shop = *parse_prefix("203.0.113.0/24");
+  offer(11, {office(), shop});
+  EXPECT_EQ(exit_at(3, shop), east_);
+  net_.cut(10, 11);
+  net_.run(10s);
+  EXPECT_EQ(exit_at(3), east_);
+  EXPECT_EQ(exit_at(3, shop), std::nullopt);
+}
+
+TEST_F(NetworksOfBorders, ANewRouterLearnsMoreThanOneMessageHolds) {
+  for (const uint8_t border : {0, 5, 11}) {
+    std::vector<Prefix> networks(mesh::Standing::kMostNetworks);
+    for (uint8_t i = 0; Prefix & network : networks) network = Prefix::of(Ipv6{{0xfd, border, i++}}, 64);
+    offer(border, networks);
+  }
+  net_.start(3);
+  net_.run(10s);
+  EXPECT_EQ(admin::network_exits(net_[3].borders).size(), 3 * mesh::Standing::kMostNetworks);
+}
+
 TEST(ChoiceOfBorder, FollowsTheTrueDistancesSoonAfterARepair) {
   // A street from 0 to 7, and a way round its first link by routers 8 to 12.
   AdminNet net = town(13, 0);
