@@ -72,6 +72,10 @@ if(NOT CMAKE_CROSSCOMPILING)
   add_subdirectory(model ${BY_NAME})
 endif()
 
+if(TIDEMESH_DAEMON)
+  add_subdirectory(next_release ${BY_NAME})
+endif()
+
 if(TIDEMESH_FUZZ)
   add_subdirectory(fuzz)
 endif()

@@ -38,6 +38,7 @@ def main() -> int:
     # have had it, and the short audit must be steady. Turn it on for long runs (journal/independent-check.md).
     parser.add_argument("--pongs-by-scope", action="store_true",
                         help="phones answer a ping from a global address from their own, if they have one")
+    parser.add_argument("--mixed", action="store_true", help="half of the routers run tests/next_release")
     parser.add_argument("--acts", nargs="+", choices=ACTS, help="the faults; by default all, in a seeded order")
     parser.add_argument("--out", type=Path, help="a new folder with a short path, for the record and the logs")
     parser.add_argument("--record", type=Path, help="run nothing, and check this record.json")
@@ -62,7 +63,7 @@ def main() -> int:
         print(f"{' '.join(acts)}; the record will be {folder / 'record.json'}", flush=True)
         # A tight pool reuses addresses. In a roomy one, no side of a split has cause to touch the other's.
         given = Conditions(options.routers, options.load, options.pool_bits or (24 if options.seed % 2 else 21),
-                           options.lease, options.delay, options.pongs_by_scope)
+                           options.lease, options.delay, options.pongs_by_scope, options.mixed)
         record = perform(folder.resolve(), given, options.seed, acts,
                          routes=options.routes)
         record.save(folder / "record.json")

@@ -9,7 +9,7 @@ from functools import partial
 from pathlib import Path
 from typing import Callable
 
-from rig import KEY, Network
+from rig import BUILD, KEY, Network
 
 from .crowd import Crowd
 from .delay import Delay
@@ -34,6 +34,7 @@ class Conditions:
     lease_s: int
     delay_ms: int
     pongs_by_scope: bool
+    mixed: bool
 
 
 class Story:
@@ -290,6 +291,9 @@ def perform(folder: Path, given: Conditions, seed: int, acts: list[str], **setti
     with contextlib.closing(network), contextlib.ExitStack() as helpers:
         district = District(network, record, now, seed, "jam" in acts, given.delay_ms > 0, pool=pool,
                             ipv6=prefix_for(pool), lease_s=given.lease_s, log_movements=True, **settings)
+        if given.mixed:
+            for router in random.Random(seed).sample(district.routers, routers // 2):
+                router.program = [BUILD / "tests/next_release/tidemeshd"]
         tracer = helpers.enter_context(contextlib.closing(Tracer(district.routers, now)))
         delay = Delay(network.air, district.ports, given.delay_ms / 1000) if given.delay_ms else None
         if delay:
