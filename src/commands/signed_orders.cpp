@@ -49,6 +49,11 @@ void take_signed(records::RecordSet& records, const Json& request) {
   }
 }
 
+bool is_revoked(const records::RecordSet& records, const std::optional<PublicKey>& own) {
+  const std::optional<records::Member> member = find_member(records, records.context().id.hardware());
+  return member && member->revoked && member->key == own;
+}
+
 std::vector<std::string> membership_faults(const records::RecordSet& records,
                                            const std::optional<PublicKey>& own, bool has_uplink) {
   const Context& context = records.context();
@@ -56,7 +61,7 @@ std::vector<std::string> membership_faults(const records::RecordSet& records,
   std::vector<std::string> faults;
   const uint32_t self = context.id.hardware();
   const std::optional<records::Member> member = find_member(records, self);
-  if (member && member->revoked && member->key == own) {
+  if (is_revoked(records, own)) {
     faults.emplace_back("this router has been revoked");
   } else if (!member || member->key != own) {
     faults.push_back(fmt::format(

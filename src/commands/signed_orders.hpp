@@ -22,5 +22,7 @@ void take_signed(records::RecordSet& records, const Json& request);
 // What the operator has yet to do for this router.
 std::vector<std::string> membership_faults(const records::RecordSet& records,
                                            const std::optional<PublicKey>& own, bool has_uplink);
+// Not once it has been wiped, and so has another key.
+bool is_revoked(const records::RecordSet& records, const std::optional<PublicKey>& own);
 
 }  // namespace tidemesh::shell

@@ -20,6 +20,7 @@ using records::Member;
 using records::Record;
 using shell::short_id;
 using Members = std::map<uint32_t, Member>;
+using Names = std::multimap<uint32_t, std::string>;  // a router's latest comes last
 
 // That many of the longest fit in a request.
 constexpr size_t kRecordsInRequest = 7;
@@ -66,15 +67,19 @@ std::string obstacle(const Json& router, const Member* old, const std::optional<
   return old != nullptr && !named ? "its key has changed; if you know why, enrol it by its id" : "";
 }
 
-uint32_t find_router(const std::string& word, const std::map<uint32_t, std::string>& names) {
-  std::vector<uint32_t> found;
+// A router may have been renamed since it was enrolled, by the operator or by a thief, so both names count.
+uint32_t find_router(const std::string& word, const Names& names) {
+  std::set<std::string> ids;
+  uint32_t found = 0;
   for (const auto& [router, name] : names) {
     if (short_id(router) == word) return router;
-    if (name == word) found.push_back(router);
+    if (name != word) continue;
+    found = router;
+    ids.insert(short_id(router));
   }
-  if (found.empty()) refuse(R"(no router has the id or name "{}")", word);
-  if (found.size() > 1) refuse(R"({} routers are named "{}"; give the id)", found.size(), word);
-  return found.front();
+  if (ids.empty()) refuse(R"(no router has the id or name "{}")", word);
+  if (ids.size() > 1) refuse(R"("{}" is or was the name of {}; give the id)", word, fmt::join(ids, " and "));
+  return found;
 }
 
 }  // namespace
@@ -174,11 +179,11 @@ std::vector<Json> Signer::revoke(const std::vector<std::string>& routers, bool f
   std::vector<Record> known = known_records();
   std::erase_if(known, [&](const Record& record) { return !signed_by(key_, record); });
   Members members;
-  std::map<uint32_t, std::string> names;
+  Names names;
   for (const Record& record : known) {
     if (record.name.kind != Kind::member) continue;
     members[record.name.subject] = member_in(record);
-    names[record.name.subject] = member_in(record).name;
+    names.emplace(record.name.subject, member_in(record).name);
   }
   if (members.empty())
     refuse("no router is enrolled, so none could be sent a new key; run tidemeshctl enrol");
@@ -191,16 +196,22 @@ std::vector<Json> Signer::revoke(const std::vector<std::string>& routers, bool f
       refuse("{} has authentication off, so a new key would shut nobody out", short_id(id));
     if (!members.contains(id) || (!members[id].revoked && router.at("enrolled") == false))
       stranded[id] = short_id(id);
-    names.try_emplace(id, name_of(router));
+    if (!router.at("name").is_null() || !names.contains(id)) names.emplace(id, name_of(router));
   }
 
   const records::DistrictKey fresh{version_after(known), shell::random_secret().bytes};
   std::vector<Record> all{key_change_record(fresh)};
   std::vector<Json> lines;
   std::set<uint32_t> stolen;
-  for (const std::string& word : routers) stolen.insert(find_router(word, names));
+  for (const std::string& word : routers) {
+    const uint32_t id = find_router(word, names);
+    if (force && word != short_id(id))
+      refuse(R"(--force cannot check names, so give the id; {} was enrolled as "{}")", short_id(id), word);
+    stolen.insert(id);
+  }
   for (const uint32_t id : stolen) {
-    Member& member = members.try_emplace(id, Member{.name = names[id]}).first->second;
+    Member& member = members[id];
+    member.name = std::prev(names.upper_bound(id))->second;
     member.revoked = true;
     all.push_back(member_record(id, member, fresh.version));
     all.push_back(records::border_record(id, false, fresh.version));

@@ -133,6 +133,11 @@ Json OperatorCommands::name_of(RouterId id) {
 }
 
 std::optional<Reply> OperatorCommands::on_request(const std::string& command, const Json& request) {
+  // Its neighbours would take a new key from its Hellos, but could not fetch the rest of the district's
+  // copies.
+  if (request.contains("signer") && command != "signed" &&
+      is_revoked(admin().records, admin().installation.public_key()))
+    throw std::invalid_argument("this router has been revoked, so give the order to another");
   if (command == "routers") return surveyed(false, [this] { return routers(); });
   if (command == "topology") return surveyed(true, [this] { return topology(); });
   if (command == "trace") return trace(request.value("what", ""));

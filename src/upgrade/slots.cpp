@@ -27,6 +27,8 @@ constexpr const char* kWhy = "/why";
 
 // Beyond the longest trial, for a start and for the disk.
 constexpr Duration kHung = 1min;
+// A power cut is no fault of the program's, but so many in a row may be crashes of the whole router.
+constexpr int kMostBoots = 4;
 
 bool is_there(const std::string& path) { return access(path.c_str(), F_OK) == 0; }
 
@@ -64,13 +66,15 @@ std::string Slots::choose_program(bool serving) const {
   const std::string installed = checksum_of_self();
   try {
     if (const std::string trial = folder_ + kTrial; serving && on_trial()) {
-      // A power cut is no fault of the program's.
       const std::string boot = os::read_text("/proc/sys/kernel/random/boot_id");
-      if (os::read_text_if_there(trial + kStarted) == boot) {
+      const std::string earlier = os::read_text_if_there(trial + kStarted);
+      if (earlier.ends_with(boot)) {
         go_back("the new program crashed or hung");
+      } else if (std::ranges::count(earlier, '\n') >= kMostBoots) {
+        go_back(fmt::format("the router went down {} times during its trial", kMostBoots));
       } else {
         if (!is_there(trial + kReplaces)) os::save_durably(trial + kReplaces, os::bytes_of(installed));
-        os::save_durably(trial + kStarted, os::bytes_of(boot));
+        os::save_durably(trial + kStarted, os::bytes_of(earlier + boot));
         // It outlasts exec, and ends a program that never comes to a verdict.
         alarm((load_fields<Note>(trial + kNote).trial * (1 + kPatience) + kHung) / 1s);
       }

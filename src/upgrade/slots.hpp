@@ -30,6 +30,7 @@ class Slots {
 
   explicit Slots(const std::string& state_dir) : state_dir_(state_dir), folder_(state_dir + "/update") {}
 
+  const std::string& folder() const { return folder_; }
   BundleFile bundle() const { return BundleFile(folder_ + "/bundle"); }
   // Where that process of tidemeshctl leaves one for the daemon.
   BundleFile given(unsigned process) const {

@@ -272,8 +272,11 @@ std::optional<admin::UpdateState> Updater::state() const {
   std::string reason;
   if (step() == Step::went_back) reason = contents_.why_failed;
   if (step() == Step::unable) reason = held_ ? "it is held for a switch" : trouble_;
-  // The cause comes after any path.
-  reason.erase(0, reason.size() - std::min(reason.size(), admin::UpdateState::kLongestReason));
+  // A long path would leave no room for the cause.
+  const std::string folder = slots_.folder() + '/';
+  for (size_t at = reason.find(folder); at != std::string::npos; at = reason.find(folder))
+    reason.erase(at, folder.size());
+  reason.resize(std::min(reason.size(), admin::UpdateState::kLongestReason));
   return admin::UpdateState{
       .serial = manifest.serial,
       .label = manifest.label,

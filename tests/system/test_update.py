@@ -5,13 +5,14 @@ import json
 import os
 import subprocess
 import tarfile
+import uuid
 from pathlib import Path
 from typing import Any
 
 import pytest
 
 from rig import BUILD, Network, Router, Transfer, holds_for, wait_for
-from rig.switching import SMALL, WIDE, install, start_as_it_is, tidemeshd
+from rig.switching import SMALL, START_AGAIN, WIDE, install, start_as_it_is, tidemeshd
 from rig.waiting import repeating
 
 CTL = BUILD / "tidemeshctl"
@@ -142,8 +143,9 @@ def test_a_bundle_cannot_change_what_would_split_the_district(desk: Desk) -> Non
     assert "changes.toml:2: pool:" in refused.value.stderr and not (desk.folder / "wider.bundle").exists()
 
 
-@pytest.mark.parametrize("settings, reason", [("lease_s = -1", "lease_s: must be"),
-                                              ('mesh = ["absent0"]', "")], ids=["cannot start", "falls ill"])
+@pytest.mark.parametrize("settings, reason", [("lease_s = -1", "lease_s: must be"), ('mesh = ["absent0"]', ""),
+                                              ("leas_s = 600", 'unknown key "leas_s"')],
+                         ids=["cannot start", "falls ill", "mistyped key"])
 def test_a_bad_update_goes_back_and_stops_at_its_first_router(net: Network, desk: Desk, settings: str,
                                                               reason: str) -> None:
     first, other = routers = started(net, desk, 2)
@@ -204,3 +206,36 @@ def test_a_router_with_no_room_holds_up_no_other_and_follows_once_it_has(net: Ne
         assert trouble["name"] == cramped.name and "No space left" in trouble["reason"]
         cramped.run("mount -o remount,size=100m state")
         wait_for_steps(first, "next", installed=3)
+
+
+def test_a_trial_outlasts_three_power_cuts_but_not_a_router_that_keeps_going_down(net: Network, desk: Desk) -> None:
+    first, other = started(net, desk, 2)
+    first.run(CTL, "update", desk.sign("next", trial_s=1000))
+    assert first.daemon.wait() == START_AGAIN
+    for _ in range(4):
+        start_as_it_is(first)
+        first.daemon.wait_for_output("started as")
+        assert program_of(first) == "state/update/trial/tidemeshd"
+        first.kill()
+        boot = str(uuid.uuid4())
+        first.run("mount", "--bind", first.write(boot, boot + "\n"), "/proc/sys/kernel/random/boot_id")
+    start_as_it_is(first)
+    first.daemon.wait_for_output("started as")
+    assert program_of(first) == "tidemeshd"
+    assert "went down 4 times" in wait_for_steps(other, "next", went_back=1, waiting=1)["troubles"][0]["reason"]
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="routers pass on only the latest bundle")
+def test_a_router_that_missed_an_update_gets_it_though_a_later_one_has_stopped(net: Network, desk: Desk) -> None:
+    first, other, off = routers = started(net, desk, 3)
+    off.stop()
+    wait_for("its loss", lambda: first.number("routers") == 2)
+    with supervised(routers):
+        first.run(CTL, "update", desk.sign("good", trial_s=3))
+        wait_for_steps(other, "good", installed=2, unheard=1)
+        first.run(CTL, "update", desk.sign("bad", "lease_s = -1"))
+        wait_for_steps(other, "bad", went_back=1, waiting=1, unheard=1)
+        start_as_it_is(off)
+        wait_for_steps(other, "bad", went_back=1, waiting=2)
+        wait_for("the good update", (off.folder / UPDATED).exists, 10)
