@@ -105,7 +105,7 @@ void Updater::read(const Manifest& manifest, uint32_t offset, uint32_t size,
           [this, bytes, done = std::move(done)](const std::string& error) {
             if (!error.empty()) {
               spreader().pause();
-              on_trouble(error);
+              if (trouble_.empty()) on_trouble(error);  // a failed write removes the file, and is the cause
             }
             done(std::move(*bytes));
           });

@@ -24,8 +24,10 @@ ADDITIONS = {
     "babel/speaker.cpp": {
         "send(neighbour, message_chunk(message))":
             "send(neighbour, message_chunk(with_field(message, kLeastLongestMessage)))",
-        "multicast(message_chunk(message)": "multicast(message_chunk(with_field(message, kLeastLongestMessage))",
-        "set_beacon(message_chunk(message)": "set_beacon(message_chunk(with_field(message, kLeastLongestMessage))",
+        "multicast(message_chunk(message)":
+            "multicast(message_chunk(with_field(message, kLeastLongestMessage))",
+        "set_beacon(message_chunk(message)":
+            "set_beacon(message_chunk(with_field(message, kLeastLongestMessage))",
     },
     "mesh/courier.cpp": {
         "context_.id}, 0, payload);": "context_.id}, 0, with_field(payload, kMaxPayload));",
@@ -54,12 +56,13 @@ ADDITIONS = {
     "records/bans.cpp": {
         "records.post(name, to_value(Ban{phone, note}));":
             """records.post(name, to_value(Ban{phone, note}) + '7');
-               if (!records.context().settings.operator_key) records.post(records.new_name(Kind{40}), "new");""",
+               if (!records.context().settings.operator_key)
+                 records.post(records.new_name(Kind{40}), "new");""",
     },
     # A kind that expires.
     "records/admissions.cpp": {
         "return !record.expires()":
-            'records.merge({.name = {Kind{200}, record.name.subject}, .ends = record.ends, .value = "new"}); OLD',
+            'records.merge({.name = {Kind{200}, record.name.subject}, .ends = record.ends, .value = "n"}); OLD',
     },
 }
 

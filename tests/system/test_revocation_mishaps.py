@@ -36,7 +36,7 @@ def test_a_revoked_router_refuses_the_operators_orders(net: Network) -> None:
 
 
 @pytest.mark.long
-def test_a_revocation_that_no_other_router_has_heard_outlasts_a_crash_of_all_and_a_full_disk(net: Network) -> None:
+def test_an_unheard_revocation_outlasts_a_crash_of_all_and_a_full_disk(net: Network) -> None:
     desk, full, beyond, thief = routers = net.ring(4)
     full.run("mount --mkdir -t tmpfs -o size=1m tmpfs state")
     operator = Operator(desk)

@@ -208,7 +208,7 @@ def test_a_router_with_no_room_holds_up_no_other_and_follows_once_it_has(net: Ne
         wait_for_steps(first, "next", installed=3)
 
 
-def test_a_trial_outlasts_three_power_cuts_but_not_a_router_that_keeps_going_down(net: Network, desk: Desk) -> None:
+def test_a_trial_outlasts_three_power_cuts_and_ends_at_the_fourth(net: Network, desk: Desk) -> None:
     first, other = started(net, desk, 2)
     first.run(CTL, "update", desk.sign("next", trial_s=1000))
     assert first.daemon.wait() == START_AGAIN
@@ -227,7 +227,7 @@ def test_a_trial_outlasts_three_power_cuts_but_not_a_router_that_keeps_going_dow
 
 @pytest.mark.long
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="routers pass on only the latest bundle")
-def test_a_router_that_missed_an_update_gets_it_though_a_later_one_has_stopped(net: Network, desk: Desk) -> None:
+def test_a_router_that_missed_an_update_gets_it_though_a_later_one_stopped(net: Network, desk: Desk) -> None:
     first, other, off = routers = started(net, desk, 3)
     off.stop()
     wait_for("its loss", lambda: first.number("routers") == 2)
