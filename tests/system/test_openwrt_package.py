@@ -1,10 +1,14 @@
 """OpenWrt's packages on each processor, under qemu-system. tests/boot/router stands in for opkg and procd."""
 
+from pathlib import Path
+
 import pytest
 
 from rig import GATEWAY, KEY, Capture, Network, Transfer, wait_for
 from rig.board import BOARDS, Board
 from rig.border import SERVER, add_internet
+from test_stolen_router import keys_in_use
+from test_update import CTL, FAST, Desk, supervised, wait_for_steps
 
 pytestmark = [pytest.mark.openwrt, pytest.mark.parametrize("processor", BOARDS)]
 
@@ -101,6 +105,29 @@ def test_the_package_reloads_upgrades_switches_and_leaves(net: Network, processo
     assert "tidemesh0" in board.run("ip link")
     board.run("opkg remove tidemesh && test ! -L /etc/rc.d/S70tidemesh")
     assert "tidemesh0" not in board.run("ip link")
+
+
+def test_the_package_takes_a_signed_update_and_a_new_key(net: Network, processor: str, tmp_path: Path) -> None:
+    desk = Desk(tmp_path / "desk")
+    signed = ("--operator-key", str(desk.folder / "secret"))
+    node, lead, stolen = net.line(3, operator_key=desk.key, link_kbps=FAST)
+    node.settings["name"] = node.name
+    board = Board(node, processor)
+    net.start(lead, stolen)
+    board.start()
+    wait_for("three keys", lambda: sum(bool(row["public_key"]) for row in lead.ctl("routers")) == 3)
+    lead.ctl("enrol", *signed)
+    wait_for("the enrolment", lambda: all(row["enrolled"] for row in lead.ctl("routers")))
+
+    lead.run(CTL, "bundle", "next.bundle", node.folder / "root/tidemesh.ipk", desk.program,
+             "--trial", 15, *signed)
+    with supervised([lead, stolen]):
+        lead.run(CTL, "update", "next.bundle")
+        wait_for_steps(lead, "next", installed=3)
+    assert "update/current/tidemeshd" in board.run("ls -l /proc/$(pidof tidemeshd)/exe")
+
+    new_key = lead.ctl("revoke", stolen.name, *signed)[-1]["result"].split()[1]
+    wait_for("the new key", lambda: keys_in_use(lead) == {node.name: [new_key], lead.name: [new_key]}, 90)
 
 
 def test_a_time_with_no_offset_is_in_the_routers_own_zone(net: Network, processor: str) -> None:
