@@ -36,11 +36,17 @@ Probing all background series every 10 ms would mend the rounding but add no sam
 | `storm --seconds 32` | Reroute samples | Their p99 | Every roam, p99 | Hard roams, p99 |
 |---|---|---|---|---|
 | 1,200 routers, 6,000 phones, seed 1301: before | 92 | 320 ms | 270 ms | 697 ms |
+| `--reroute-probes 0` | 70 | 340 ms | 243 ms | 397 ms |
 | With reroute series | 585 | 310 ms | 237 ms | 410 ms |
 | 400 routers, 4,000 phones, seeds 1301 to 1303 pooled: `--reroute-probes 0` | 67 | 180 ms | 90 ms | 154 ms |
 | With reroute series | 573 | 160 ms | 79 ms | 153 ms |
 
-Traffic is how a router notices a dead link quickly, so these series may flatter handovers near a failure, by about a tenth here. Quote a storm's handover gap from runs with `--reroute-probes 0`.
+Traffic is how a router notices a dead link quickly, so these series may flatter handovers near a failure, by an eighth at 400 routers, and hardly at all at 1,200. Quote a storm's handover gap from runs with `--reroute-probes 0`.
 For the same reason districts of under 100 routers, which is where tests and the explorer run, get none by default.
+
+0.4.0's daemon can be measured in the same way, on a `--no-nat` scenario. It lacks two keys that the lab writes, so put it beside a copy of the lab as `tidemeshd-0.4.0`, with this as `tidemeshd`:
+
+    #!/bin/sh
+    sed -i '/^nat /d; /^inbound_from /d' "$2" && exec "$0-0.4.0" "$@"
 
 A returning link gets no such series, since routes may take 30 s to move onto it. Calls and background series still sample those.

@@ -8,6 +8,7 @@
 
 #include "babel/speaker.hpp"
 #include "core/settings.hpp"
+#include "scenario/city.hpp"
 #include "scenario/crowd.hpp"
 #include "scenario/district.hpp"
 #include "scenario/words.hpp"
@@ -430,13 +431,20 @@ Scenario generate(const GenerateOptions& options) {
                     .channel_kbps = options.channel_kbps,
                     .nat = options.nat};
   Random random(options.seed);
-  if (options.topology.empty()) {
+  if (options.districts && options.shape != Shape::city) throw BadInput("--districts needs --shape city");
+  std::vector<LinkSpec> trunks;
+  if (options.shape == Shape::city) {
+    trunks = draw_city(scenario, options.routers.value_or(workload->routers), options.districts, random);
+  } else if (options.topology.empty()) {
     draw_district(scenario, options.shape, options.routers.value_or(workload->routers), random);
   } else {
     import_district(scenario, options.topology, random);
   }
   const uint32_t phones = options.phones.value_or(scenario.routers.size() * workload->phones_per_router);
-  Workloads(scenario, options, phones, random).play(workload->script);
+  Workloads player(scenario, options, phones, random);
+  // Only now, so that the terminal and the phones' walks keep within districts.
+  std::ranges::copy(trunks, std::back_inserter(scenario.links));
+  player.play(workload->script);
   // The usual pool is widened rather than filled beyond three quarters.
   while (scenario.pool.length > 12 && scenario.phones.size() > Pool{scenario.pool}.size() / 4 * 3) {
     --scenario.pool.length;

@@ -11,7 +11,7 @@ class App;
 
 namespace tidemesh::lab {
 
-enum class Shape : uint8_t { strip, compact, sparse };
+enum class Shape : uint8_t { strip, compact, sparse, city };
 
 // What is left out follows from the workload, and from its size.
 struct GenerateOptions {
@@ -22,6 +22,7 @@ struct GenerateOptions {
   uint64_t seed = 1;
   uint32_t departed = 0;
   Shape shape = Shape::strip;
+  std::optional<uint32_t> districts;
   std::string topology;  // a NetJSON NetworkGraph file, in place of `shape` and `routers`
   bool ipv6 = false;
   std::optional<uint32_t> channel_kbps;

@@ -6,7 +6,7 @@ namespace tidemesh::lab {
 
 void add_generate_options(CLI::App& command, GenerateOptions& options) {
   const std::map<std::string, Shape> shapes{
-      {"strip", Shape::strip}, {"compact", Shape::compact}, {"sparse", Shape::sparse}};
+      {"strip", Shape::strip}, {"compact", Shape::compact}, {"sparse", Shape::sparse}, {"city", Shape::city}};
   command
       .add_option("workload", options.workload,
                   "day, ferry, rush, crowd, arrivals, split, churn, storm or demo")
@@ -24,6 +24,9 @@ void add_generate_options(CLI::App& command, GenerateOptions& options) {
   const auto set_shape = [&options, shapes](const std::string& name) { options.shape = shapes.at(name); };
   auto* shape = command.add_option_function<std::string>("--shape", set_shape, "Of the district (strip)")
                     ->transform(CLI::IsMember(shapes, CLI::ignore_case));
+  command
+      .add_option("--districts", options.districts, "Of a city (one for each 300 routers, and at least 3)")
+      ->check(CLI::Range(2, 1000));
   command.add_option("--topology", options.topology, "Your own district, as a NetJSON NetworkGraph")
       ->check(CLI::ExistingFile)
       ->excludes(routers, shape);

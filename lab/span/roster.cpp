@@ -6,7 +6,8 @@
 #include <algorithm>
 #include <charconv>
 #include <cstring>
-#include <numeric>
+
+#include "scenario/city.hpp"
 
 namespace tidemesh::lab::span {
 namespace {
@@ -31,17 +32,50 @@ sockaddr_in resolve(const std::string& name) {
   return address;
 }
 
+// Routers that stay together, if that leaves no machine idle.
+struct Group {
+  std::vector<RouterIndex> routers;
+  size_t machines = 1;
+
+  double load() const { return 1.0 * routers.size() / machines; }
+};
+
+// Returns each machine's routers.
+std::vector<std::vector<RouterIndex>> deal(const Scenario& scenario, std::vector<Group> groups,
+                                           size_t machines) {
+  for (size_t used = groups.size(); used < machines; ++used)
+    ++std::ranges::max_element(groups, {}, &Group::load)->machines;
+  std::ranges::stable_sort(groups, std::greater(), &Group::load);
+  std::vector<std::vector<RouterIndex>> dealt(machines);
+  for (auto& [routers, parts] : groups) {
+    std::ranges::stable_sort(routers, {}, [&](RouterIndex router) { return scenario.routers[router].x; });
+    std::vector<std::vector<RouterIndex>> pieces(parts);
+    for (size_t rank = 0; rank < routers.size(); ++rank)
+      pieces[rank * parts / routers.size()].push_back(routers[rank]);
+    for (const auto& piece : pieces)
+      std::ranges::copy(piece, std::back_inserter(*std::ranges::min_element(dealt, {}, std::ranges::size)));
+  }
+  return dealt;
+}
+
 }  // namespace
 
 std::vector<uint32_t> stretches(const Scenario& scenario, size_t machines) {
   const size_t count = scenario.routers.size();
   if (machines > count)
     throw BadInput(fmt::format("{} routers are too few for {} machines", count, machines));
-  std::vector<RouterIndex> order(count);
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [&](RouterIndex router) { return scenario.routers[router].x; });
+  const std::vector<uint32_t> district_of = districts_of(scenario);
+  std::vector<Group> districts(std::ranges::max(district_of) + 1);
+  for (RouterIndex router = 0; router < count; ++router)
+    districts[district_of[router]].routers.push_back(router);
+  auto dealt = deal(scenario, std::move(districts), machines);
+  // A long link to an outpost does not make a city.
+  const auto nearly_idle = [&](const auto& routers) { return 4 * routers.size() * machines < count; };
+  if (std::ranges::any_of(dealt, nearly_idle)) dealt = deal(scenario, {{all_routers(scenario)}}, machines);
   std::vector<uint32_t> machine_of(count);
-  for (size_t rank = 0; rank < count; ++rank) machine_of[order[rank]] = rank * machines / count;
+  for (uint32_t machine = 0; machine < machines; ++machine) {
+    for (const RouterIndex router : dealt[machine]) machine_of[router] = machine;
+  }
   return machine_of;
 }
 

@@ -36,6 +36,9 @@ struct Plan {
   bool present(PhoneIndex phone, Duration t) const;
   // The share of the phones that arrive at time `t` which the links can afford to probe from afar.
   double far_share(Duration t) const;
+  // How far ahead the lab writes its own letters, such as a probe from afar. Another district may be on
+  // another machine.
+  Duration notice(RouterIndex from, RouterIndex to) const;
   Duration end() const { return scenario.length + options.tail; }
   // Those that begin from time 0 to the end.
   size_t seconds() const { return std::chrono::ceil<Seconds>(end()).count(); }
@@ -68,6 +71,7 @@ struct Plan {
   void keep_vigil(RouterIndex router, Vigil vigil, size_t most, std::vector<Duration>& ends);
 
   std::vector<uint32_t> arrivals_;  // in each second
+  std::vector<uint32_t> districts_;
 };
 
 }  // namespace tidemesh::lab

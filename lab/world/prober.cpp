@@ -387,7 +387,8 @@ void Prober::send_downstream(Task& task) {
     const Ipv6 leased = address_in(plan_.pool.subnet_of(address), phone_.mac());
     header.destination6 = phone_.stack().has(leased) ? leased : phone_.stack().address6().value_or(leased);
   }
-  const Time when = now() + plan_.lookahead;
+  task.notice = std::max(task.notice, plan_.notice(here(), source));
+  const Time when = now() + task.notice;
   Buffer frame = datagram_frame(header, record(task, when, source, phone_.index()), bytes_of(task));
   phone_.site().post(source, when,
                      letters::Frame{by_wire ? Port::wire : Port::radio, kNone, std::move(frame)});

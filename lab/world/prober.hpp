@@ -49,6 +49,7 @@ class Prober {
     uint32_t first_try = 0;  // the number of its first probe since it last had to connect
     Time waited_at;
     Time sent_at;
+    Duration notice{};  // never falls, so that its probes stay in order
 
     void connect_again() {
       connection = {};

@@ -78,7 +78,8 @@ void Site::on_probe_arrived(const Datagram& datagram, PhoneIndex stranger, const
   shard_.log().arrived.push_back({datagram.id, index_, stranger, shard_.now() - Time{}});
   if (!datagram.upstream || stranger != kNone) return;
   const Plan& plan = shard_.plan();
-  post(plan.keeper(datagram.id.phone, shard_.elapsed()), shard_.now() + plan.lookahead,
+  const RouterIndex keeper = plan.keeper(datagram.id.phone, shard_.elapsed());
+  post(keeper, shard_.now() + plan.notice(index_, keeper),
        letters::Receipt{datagram.id, from, datagram.port});
 }
 
