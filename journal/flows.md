@@ -119,7 +119,7 @@ Asking fewer borders gained less than expected, because a round was charged by i
 
 The wait matters as much as the bytes. A phone that is kept waiting tries again five times a second, and each try crossed the link once as a guess and once more when it was sent again.
 
-**The price** is that a quiet UDP flow is no longer looked for when its old router dies in a crowd or a split. Calls and TCP still are. The cure is for the border to speak first, since only it knows that there is anything to say. That is not built.
+**The price** is that a quiet UDP flow is no longer looked for when its old router dies in a crowd or a split. Calls and TCP still are. The cure is for the border to speak first, since only it knows that there is anything to say. [That came later](border-speaks-first.md).
 
 With that rule, fresh full-size seeds with NAT held every promise in the simulator, in one run each:
 

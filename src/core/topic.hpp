@@ -51,6 +51,8 @@ enum class Topic : uint8_t {
   want_flows,
   ask_border,
   let_out,
+  orphans,
+  orphans_heard,
   // The operator's; docs/admin.md lists their formats.
   parcel = 96,
   receipt,

@@ -8,60 +8,32 @@
 namespace tidemesh::exits {
 namespace {
 
-// A new connection must work within two seconds, even if a border is paused or has just died.
-constexpr Duration kLongestWait = 1s;
 constexpr size_t kAddressesInQuestion = 200;
-constexpr size_t kNearest = 4;
 
 }  // namespace
 
-void Canvass::open(Ipv4 address, Scope scope) {
+void Canvass::open(Ipv4 address) {
   const auto [entry, added] = inquiries_.try_emplace(address, Inquiry{round_ + 1, context_.now});
   Inquiry& inquiry = entry->second;
   const bool lapsed = std::exchange(inquiry.until, context_.now + Waits::kPatience) <= context_.now;
-  const bool widened = scope > inquiry.scope;
-  if (widened) {
-    if (done_at(address) <= context_.now) inquiry.began = context_.now;
-    inquiry.scope = scope;
-    context_.count("exits.wide_inquiries");
-  }
   if (added) context_.count("exits.inquiries");
-  if (added || lapsed || widened) plan();
+  if (added || lapsed) plan();
 }
 
-void Canvass::find_nearest() {
-  std::vector<std::pair<uint32_t, ExitId>> ranked;
-  for (const mesh::Borders::Entry& border : borders_.all()) {
-    if (border.anchor)
-      ranked.emplace_back(border.exit == borders_.best(true) ? 0 : mesh_.metric(*border.anchor), border.exit);
-  }
-  std::ranges::sort(ranked);
-  ranked.resize(std::min(ranked.size(), kNearest));
-  nearest_.clear();
-  for (const auto& [metric, exit] : ranked) nearest_.push_back(exit);
-}
-
-bool Canvass::unheard(const mesh::Borders::Entry& border, const Inquiry& inquiry) {
+bool Canvass::owes(const mesh::Borders::Entry& border, const Inquiry& inquiry) {
   return border.anchor && std::ranges::count(inquiry.answered, border.exit) == 0;
-}
-
-bool Canvass::owes(const mesh::Borders::Entry& border, const Inquiry& inquiry) const {
-  return unheard(border, inquiry) &&
-         (inquiry.scope == Scope::all || std::ranges::count(nearest_, border.exit) > 0);
 }
 
 Time Canvass::done_at(Ipv4 address) const {
   const auto found = inquiries_.find(address);
   if (found == inquiries_.end()) return kNever;
-  const bool owed =
-      std::ranges::any_of(borders_.all(), [&](const auto& border) { return owes(border, found->second); });
-  return found->second.began + (owed ? kLongestWait : 0s);
+  return found->second.began + (all_answered(address) ? 0s : kLongestWait);
 }
 
 bool Canvass::all_answered(Ipv4 address) const {
   const auto found = inquiries_.find(address);
   return found != inquiries_.end() && std::ranges::none_of(borders_.all(), [&](const auto& border) {
-           return unheard(border, found->second);
+           return owes(border, found->second);
          });
 }
 
@@ -79,7 +51,6 @@ Time Canvass::due(const mesh::Borders::Entry& border) const {
 }
 
 void Canvass::plan() {
-  find_nearest();
   Time first = kNever;
   for (const mesh::Borders::Entry& border : borders_.all()) first = std::min(first, due(border));
   if (first == kNever) return next_round_.cancel();
@@ -102,7 +73,7 @@ void Canvass::ask_round() {
     const Anchor anchor = border.anchor.value();
     if (anchor == kSelf) {
       for (const Ipv4 address : question.addresses)
-        on_message(context_.id, {round_, {let_out_for(context_.host.forwarding(), address)}});
+        on_message(context_.id, {round_, let_out_for(context_.host.forwarding(), {&address, 1})});
       continue;
     }
     Asked& asked = asked_[border.exit];
@@ -122,9 +93,7 @@ void Canvass::on_message(RouterId from, const LetOut& answer) {
     std::vector<ExitId>& answered = found->second.answered;
     if (std::ranges::count(answered, exit) > 0 || answered.size() == mesh::kMaxBorders) continue;
     answered.push_back(exit);
-    std::vector<ToldFlow> flows = heard(phone.flows);
-    for (ToldFlow& flow : flows) flow.exit = exit;
-    on_answer_(phone.address, flows);
+    on_answer_(exit, phone);
   }
   plan();
 }

@@ -5,7 +5,6 @@
 namespace tidemesh::exits {
 namespace {
 
-using Scope = Canvass::Scope;
 using State = Flow::State;
 
 constexpr size_t kMaxDeparted = 2048;
@@ -13,8 +12,12 @@ constexpr Duration kSweepEvery = 5s;
 // A set is kept for a new router that has not had it yet, or longer for a phone that is off the air.
 constexpr Duration kKeptForHeir = 5s;
 constexpr Duration kKeptForPhone = 3min;
-constexpr unsigned kReminders = 2;
+constexpr unsigned kReminders = 3;
 constexpr Duration kLongestReminder = 300ms;
+// Time for a dead router to be found so, after which the borders need no question. A datagram that is held
+// can spare less of it.
+constexpr Duration kFoundDead = 2s;
+constexpr Duration kLoneDatagramSpares = 600ms;
 // Well within bpf::FlowSet::kGuessLife.
 constexpr Duration kLately = 20s;
 // A call that a phone brings is heard this soon, and then makes no such pause for so long, unanswered. A new
@@ -34,6 +37,11 @@ auto* find(Flows& flows, uint32_t fingerprint) {
 
 bool unplaced(const Flow& flow) { return !flow.exit && flow.state != State::open; }
 
+// In a storm every phone that roams sends one, and questions about them all would fill the links.
+bool is_lone(uint32_t fingerprint, const Unsure::Record& record) {
+  return !Flow{fingerprint}.tcp() && record.last == record.first;
+}
+
 // A flow that has paused here may have been beyond a split, where its exit is, and so must wait afresh.
 bool may_have_worked_elsewhere(const Flow& flow) { return flow.idle > (flow.tcp() ? 8s : 2s); }
 
@@ -51,15 +59,17 @@ Exits::Exits(Context& context, mesh::Mesh& mesh, mesh::Borders& borders, const s
       mesh_(mesh),
       forwarding_(context.host.forwarding()),
       outlook_(context, mesh, borders, seats),
-      canvass_(context, mesh, borders,
-               [this](Ipv4 address, const std::vector<ToldFlow>& flows) {
-                 on_let_out(guests_.at(address), flows);
-               }),
+      canvass_(context, mesh, borders, std::bind_front(&Exits::on_let_out, this)),
+      herald_(context, mesh, [this](const Orphans& orphans) { on_message(context_.id, orphans); }),
       ledger_(context, mesh),
       unsure_(context) {
   borders.watch([this] { on_borders_changed(); });
-  on_arrived({.address = outbound});
-  context_.after(sweeping_, 0s, [this] { sweep(); });
+  // Only a graceful restart leaves this router flows of its own.
+  context_.after(starting_, 0s, [this, outbound] {
+    on_arrived(
+        {.address = outbound, .from = context_.restarting ? Arrival::From::here : Arrival::From::nowhere});
+    sweep();
+  });
 }
 
 std::optional<Mac> Exits::phone_at(Ipv4 address) const {
@@ -70,7 +80,9 @@ std::optional<Mac> Exits::phone_at(Ipv4 address) const {
 void Exits::on_arrived(const Arrival& arrival) {
   const Ipv4 address = arrival.address;
   if (phone_at(address).value_or(arrival.phone) != arrival.phone) forget(address);
+  const bool met = guests_.contains(address);
   Guest& guest = guests_[address];
+  if (!met) guest.sought = context_.now;
   if (std::exchange(guest.left, kNever) != kNever) --departed_;
   guest.address = address;
   guest.phone = arrival.phone;
@@ -89,7 +101,8 @@ void Exits::on_arrived(const Arrival& arrival) {
     guest.old_router = arrival.old_router;
     guest.old_version = arrival.old_version;
     guest.reminders = 0;
-    guest.remind_at = context_.now;
+    guest.sought = guest.remind_at = context_.now;
+    guest.orphaned = kNever;
     guest.heir.reset();
     canvass_.forget(address);
   }
@@ -186,13 +199,29 @@ void Exits::on_message(RouterId /*from*/, const HandFlows& handed) {
   if (completes && guest.heir) hand(guest, guest.heir->router);
 }
 
-void Exits::on_let_out(Guest& guest, const std::vector<ToldFlow>& flows) {
+void Exits::on_roam(Ipv4 address, Anchor from, Anchor to) {
+  if (outlook_.wraps() && outlook_.borders().find(context_.id.hardware()) != nullptr)
+    herald_.on_roam(address, from, to);
+}
+
+void Exits::on_message(RouterId from, const Orphans& orphans) {
+  if (from != context_.id) mesh_.send_routed(from, encode(receipt_for(orphans)));
+  for (const LetOut::Phone& phone : orphans.phones) {
+    const auto found = guests_.find(phone.address);
+    if (found != guests_.end() && !found->second.vouched) on_let_out(from.hardware(), phone);
+  }
+}
+
+void Exits::on_let_out(ExitId border, const LetOut::Phone& phone) {
+  Guest& guest = guests_.at(phone.address);
   std::vector<ToldFlow> news;
-  for (const ToldFlow& flow : flows) {
+  for (ToldFlow& flow : heard(phone.flows)) {
+    flow.exit = border;
     const bool may_have_moved = flow.overflow() || flow.opening || (!flow.tcp() && flow.idle > kLately);
     (may_have_moved && guest.stale.size() < kMaxFlows ? guest.stale : news).push_back(flow);
   }
-  if (!news.empty() || canvass_.done_at(guest.address) <= context_.now) review(guest, std::move(news));
+  if (!news.empty() || guest.complete || canvass_.done_at(guest.address) <= context_.now)
+    review(guest, std::move(news));
 }
 
 void Exits::on_unsure(const UnsurePacket& packet) {
@@ -243,7 +272,7 @@ void Exits::review(Guest& guest, std::vector<ToldFlow> news) {
   due = std::min(due, place_unsure(guest, flows));
   place_in_overflow(guest, flows);
   due = std::min(due, guest.waits.judge(flows, outlook_, now));
-  if (hosted && std::ranges::any_of(flows, unplaced)) canvass_.open(guest.address, Scope::all);
+  if (hosted && std::ranges::any_of(flows, unplaced)) canvass_.open(guest.address);
 
   const bool wary = now < wary_until(guest);
   if (wary) due = std::min(due, wary_until(guest));
@@ -257,30 +286,45 @@ void Exits::review(Guest& guest, std::vector<ToldFlow> news) {
   guest.review.set(context_.timers, due, [this, &guest] { review(guest); });
 }
 
-// The old router hands the flows over unasked, as soon as it hears of the roam.
+// The old router hands the flows over unasked, and so do the borders if it is out of reach. They cannot know
+// of any other failure, and then must be asked.
 Time Exits::seek_flows(Guest& guest) {
   if (guest.complete || !outlook_.wraps()) return kNever;
+  const Time now = context_.now;
+  if (guest.old_router == context_.id) guest.old_router.reset();
   const auto anchor = guest.old_router ? mesh_.find(*guest.old_router) : std::nullopt;
-  if (!anchor || !mesh_.next_hop(*anchor)) {
-    guest.old_router.reset();
-  } else if (guest.remind_at <= context_.now) {
-    if (guest.reminders > 0) mesh_.send_routed(*anchor, encode(WantFlows{guest.address, guest.phone}));
-    guest.remind_at = context_.now + std::min(mesh_.timeout(*anchor, guest.reminders), kLongestReminder);
-    if (guest.reminders++ > kReminders) guest.old_router.reset();
+  const bool in_reach = anchor && mesh_.next_hop(*anchor);
+  const Time reminder = in_reach ? remind_old_router(guest, *anchor) : kNever;
+  const Time needed = borders_needed_at(guest, in_reach);
+  if (in_reach || !guest.old_router) {
+    guest.orphaned = kNever;
+    if (needed <= now) canvass_.open(guest.address);
+  } else if (needed <= now) {
+    guest.orphaned = std::min(guest.orphaned, now);
   }
-  const bool urgent = guest.reminders > 1 && !unsure_.of(guest.address).empty();
-  if (!guest.old_router || urgent) {
-    // Only quiet UDP flows need this inquiry. For a crowd, or in a split, it would cost everyone the way out.
-    if (canvass_.done_at(guest.address) == kNever &&
-        (outlook_.divided() || !precautions_.try_spend(context_.now))) {
-      guest.complete = true;
-      return kNever;
-    }
-    canvass_.open(guest.address, Scope::nearest);
+  Time done = canvass_.done_at(guest.address);
+  if (guest.orphaned != kNever) done = std::min(done, guest.orphaned + Canvass::kLongestWait);
+  guest.complete = done <= now;
+  return guest.complete ? kNever : std::min({done, reminder, needed > now ? needed : kNever});
+}
+
+Time Exits::remind_old_router(Guest& guest, Anchor anchor) {
+  if (guest.reminders > kReminders) return kNever;
+  if (guest.remind_at <= context_.now) {
+    if (guest.reminders > 0) mesh_.send_routed(anchor, encode(WantFlows{guest.address, guest.phone}));
+    guest.remind_at = context_.now + std::min(mesh_.timeout(anchor, guest.reminders++), kLongestReminder);
   }
-  const Time done = canvass_.done_at(guest.address);
-  guest.complete = done <= context_.now;
-  return guest.complete ? kNever : std::min(done, guest.old_router ? guest.remind_at : kNever);
+  return guest.remind_at;
+}
+
+Time Exits::borders_needed_at(const Guest& guest, bool old_router_may_answer) const {
+  Time needed = guest.sought + kFoundDead;
+  for (const auto& [fingerprint, record] : unsure_.of(guest.address)) {
+    if (!outlook_.binds(Flow{fingerprint}.v4())) continue;
+    const bool urgent = !old_router_may_answer || (guest.reminders > 1 && !is_lone(fingerprint, record));
+    needed = std::min(needed, record.first + (urgent ? 0s : kLoneDatagramSpares));
+  }
+  return needed;
 }
 
 bool Exits::may_have_unknown_flows(const Guest& guest) const {
@@ -317,12 +361,11 @@ Time Exits::place_unsure(const Guest& guest, std::vector<Flow>& flows) {
     if (find(flows, fingerprint) != nullptr) continue;
     Flow flow{fingerprint};
     const bool binds = outlook_.wraps() && outlook_.binds(flow.v4());
-    if (!guest.complete && outlook_.wraps() && (binds || canvass_.done_at(guest.address) == kNever)) continue;
+    if (!guest.complete && outlook_.wraps() && (binds || guest.reminders == 1)) continue;
     const bool like_a_call = record.first < guest.arrived + kCallResumes && record.longest_pause < kCallPause;
-    // In a storm every phone that roams sends one, and questions about them all would fill the links.
-    const bool lone = !flow.tcp() && record.last == record.first;
+    const bool lone = is_lone(fingerprint, record);
     if (binds && (flow.tcp() || (like_a_call && may_have_unknown_flows(guest)))) {
-      if (!lone) canvass_.open(guest.address, Scope::all);
+      if (!lone) canvass_.open(guest.address);
       if (outlook_.divided() || !canvass_.all_answered(guest.address)) flow.state = State::waiting;
     }
     if (flow.state == State::waiting && !lone && now < canvass_.done_at(guest.address)) {
@@ -367,7 +410,7 @@ Time Exits::place_strays(Guest& guest, std::vector<Flow>& flows) {
     guest.strays.push_back(flow.fingerprint);
   }
   if (guest.strays.empty()) return kNever;
-  canvass_.open(guest.address, Scope::all);
+  canvass_.open(guest.address);
   return std::max(canvass_.done_at(guest.address), outlook_.settles_at());
 }
 

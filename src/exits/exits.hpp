@@ -1,6 +1,7 @@
 #pragma once
 
 #include "exits/canvass.hpp"
+#include "exits/herald.hpp"
 #include "exits/ledger.hpp"
 #include "exits/unsure.hpp"
 #include "exits/waits.hpp"
@@ -26,7 +27,7 @@ struct Arrival {
 // itself. This fetches those that began elsewhere, hands them on, and ends those whose exit is lost.
 class Exits {
  public:
-  using Message = std::variant<HandFlows, WantFlows>;
+  using Message = std::variant<HandFlows, WantFlows, Orphans>;
 
   // `seats` are the routers that the disk names. The router's own flows come from `outbound`.
   Exits(Context& context, mesh::Mesh& mesh, mesh::Borders& borders, const std::set<uint32_t>& seats,
@@ -36,12 +37,16 @@ class Exits {
   void on_withdrawn(Ipv4 address);
   // That router's location for the same phone has replaced this router's.
   void on_moved(Ipv4 address, RouterId new_router, uint32_t version);
+  // Any phone's location has gone from one router to another.
+  void on_roam(Ipv4 address, Anchor from, Anchor to);
   void on_unsure(const UnsurePacket& packet);
   void on_message(RouterId from, const HandFlows& handed);
   void on_message(RouterId from, const WantFlows& wish);
+  void on_message(RouterId from, const Orphans& orphans);
 
   std::optional<Mac> phone_at(Ipv4 address) const;
   Canvass& canvass() { return canvass_; }
+  Herald& herald() { return herald_; }
   Ledger& ledger() { return ledger_; }
   bool wraps() const { return outlook_.wraps(); }
   Ledger::Carried carried() const { return ledger_.carried(); }
@@ -58,13 +63,15 @@ class Exits {
     Mac phone;
     Time arrived;
     Time left = kNever;
-    std::optional<RouterId> old_router;  // while it is being waited for
+    std::optional<RouterId> old_router;
+    Time sought;             // when the search for its flows began
+    Time orphaned = kNever;  // since when the borders are expected to speak unasked
     uint32_t old_version = 0;
     unsigned reminders = 0;
     Time remind_at;
     bool newcomer = false;  // it came with no flows
     bool vouched = false;   // that, or its old router has handed them all over
-    bool complete = false;  // that, or the borders have been asked
+    bool complete = false;  // that, or the borders have had their say
     std::optional<Heir> heir;
     std::vector<ToldFlow> stale;   // from borders, until it is known that no other has seen them since
     std::vector<uint32_t> strays;  // flows that left by the default route, while the borders are asked
@@ -74,7 +81,7 @@ class Exits {
   };
 
   void on_borders_changed();
-  void on_let_out(Guest& guest, const std::vector<ToldFlow>& flows);
+  void on_let_out(ExitId border, const LetOut::Phone& phone);
   void note_exit(const Flow& flow);
   void listen_afresh(Guest& guest);
   void allow_for_stall(Guest& guest);
@@ -85,10 +92,12 @@ class Exits {
   void review(Guest& guest, std::vector<ToldFlow> news = {});
   // These say when they are next due.
   Time seek_flows(Guest& guest);
+  Time remind_old_router(Guest& guest, Anchor anchor);
   Time place_unsure(const Guest& guest, std::vector<Flow>& flows);
   Time place_strays(Guest& guest, std::vector<Flow>& flows);
   void release_unsure(const Guest& guest, const std::vector<Flow>& known, const std::vector<Flow>& placed);
   void place_in_overflow(const Guest& guest, std::vector<Flow>& flows) const;
+  Time borders_needed_at(const Guest& guest, bool old_router_may_answer) const;
   bool is_undecided(const Guest& guest, const std::vector<Flow>& flows) const;
   bool may_have_unknown_flows(const Guest& guest) const;
   // Until then, a stream of datagrams may be a call from beyond a split.
@@ -99,12 +108,13 @@ class Exits {
   Forwarding& forwarding_;
   Outlook outlook_;
   Canvass canvass_;
+  Herald herald_;
   Ledger ledger_;
   Unsure unsure_;
-  std::map<Ipv4, Guest> guests_;     // those that are hosted, and kMaxDeparted more
-  TokenBucket precautions_{0.2, 3};  // inquiries about phones that have shown no doubtful flow
+  std::map<Ipv4, Guest> guests_;  // those that are hosted, and kMaxDeparted more
   size_t departed_ = 0;
   bool inheritance_swept_ = false;
+  Timer starting_;
   Timer sweeping_;
 };
 

@@ -13,11 +13,18 @@ constexpr size_t kAnswerHeader = 10;
 
 }  // namespace
 
-LetOut::Phone let_out_for(Forwarding& forwarding, Ipv4 address) {
-  LetOut::Phone phone{address};
-  for (const Flow& flow : forwarding.flows(FlowSide::let_out, address))
-    phone.flows.emplace_back(told(flow)).exit.reset();
-  return phone;
+std::vector<LetOut::Phone> let_out_for(Forwarding& forwarding, std::span<const Ipv4> addresses) {
+  std::vector<LetOut::Phone> phones;
+  Writer measure;
+  for (const Ipv4 address : addresses) {
+    LetOut::Phone phone{address};
+    for (const Flow& flow : forwarding.flows(FlowSide::let_out, address))
+      phone.flows.emplace_back(told(flow)).exit.reset();
+    wire::put(measure, phone);
+    if (!phones.empty() && kAnswerHeader + measure.bytes().size() > mesh::kMaxPayload) break;
+    phones.push_back(std::move(phone));
+  }
+  return phones;
 }
 
 Ledger::Ledger(Context& context, mesh::Mesh& mesh) : context_(context), mesh_(mesh) {
@@ -25,20 +32,11 @@ Ledger::Ledger(Context& context, mesh::Mesh& mesh) : context_(context), mesh_(me
 }
 
 void Ledger::on_message(RouterId from, const AskBorder& question) {
-  LetOut answer{question.round};
-  size_t bytes = kAnswerHeader;
-  for (const Ipv4 address : question.addresses) {
-    LetOut::Phone phone = let_out_for(context_.host.forwarding(), address);
-    Writer measure;
-    wire::put(measure, phone);
-    if (bytes + measure.bytes().size() > mesh::kMaxPayload) {
-      mesh_.send_routed(from, encode(std::exchange(answer, {question.round})));
-      bytes = kAnswerHeader;
-    }
-    bytes += measure.bytes().size();
-    answer.phones.push_back(std::move(phone));
+  for (std::span rest(question.addresses); !rest.empty();) {
+    const LetOut answer{question.round, let_out_for(context_.host.forwarding(), rest)};
+    mesh_.send_routed(from, encode(answer));
+    rest = rest.subspan(answer.phones.size());
   }
-  mesh_.send_routed(from, encode(answer));
 }
 
 void Ledger::sweep() {

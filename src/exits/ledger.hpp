@@ -5,7 +5,8 @@
 
 namespace tidemesh::exits {
 
-LetOut::Phone let_out_for(Forwarding& forwarding, Ipv4 address);
+// For as many of the first addresses as fit one message.
+std::vector<LetOut::Phone> let_out_for(Forwarding& forwarding, std::span<const Ipv4> addresses);
 
 // A border's side: tells other routers what it has let out, and frees the sets whose flows have all lapsed.
 class Ledger {

@@ -68,4 +68,23 @@ struct LetOut {
   auto fields() { return std::tie(round, phones); }
 };
 
+// What a border says unasked, of phones whose old router is out of its reach.
+struct Orphans {
+  static constexpr Topic kTopic = Topic::orphans;
+  std::vector<LetOut::Phone> phones;
+  auto fields() { return std::tie(phones); }
+};
+
+struct OrphansHeard {
+  static constexpr Topic kTopic = Topic::orphans_heard;
+  std::vector<Ipv4> addresses;
+  auto fields() { return std::tie(addresses); }
+};
+
+inline OrphansHeard receipt_for(const Orphans& orphans) {
+  OrphansHeard receipt;
+  for (const LetOut::Phone& phone : orphans.phones) receipt.addresses.push_back(phone.address);
+  return receipt;
+}
+
 }  // namespace tidemesh::exits

@@ -5,8 +5,6 @@
 namespace tidemesh::exits {
 namespace {
 
-// A border that has been gone for longer is taken to have been removed, rather than cut off.
-constexpr Duration kRemembered = 24h;
 // By then a merge has brought every phone's location.
 constexpr Duration kMergeTime = 10s;
 constexpr Duration kRestartTime = 3s;
@@ -53,12 +51,14 @@ bool Outlook::update() {
     const std::array serves{keeps(exit, false), keeps(exit, true)};
     changed = std::exchange(known.serves, serves) != serves || changed;
   }
-  const Time oldest = known_.size() > 2 * mesh::kMaxBorders ? now : now - kRemembered;
+  const Time oldest = known_.size() > 2 * mesh::kMaxBorders ? now : now - mesh::Standings::kKeptOutOfReach;
   std::erase_if(known_, [&](const auto& each) { return each.second.lost <= oldest; });
   const auto lost = [](const auto& each) { return each.second.translates && !each.second.serves[1]; };
   // A few are nearly always missing, and a district with one border should not wrap for them.
   const bool cut_off = !unmet_.empty() && 4 * unmet_.size() >= seats_;
-  const bool wraps = known_.size() > 1 || cut_off || std::ranges::any_of(known_, lost);
+  const size_t hearsay =
+      std::ranges::count_if(borders_.absent(), [&](ExitId exit) { return !known_.contains(exit); });
+  const bool wraps = known_.size() + hearsay > 1 || cut_off || std::ranges::any_of(known_, lost);
   return std::exchange(wraps_, wraps) != wraps || changed || stranded_;
 }
 
@@ -107,7 +107,7 @@ bool Outlook::keeps(ExitId exit, bool v4) const {
 bool Outlook::divided() const { return binds(true) && (context_.now < merged_until_ || lacks_border()); }
 
 bool Outlook::lacks_border() const {
-  return !unmet_.empty() ||
+  return !unmet_.empty() || !borders_.absent().empty() ||
          std::ranges::any_of(known_, [](const auto& each) { return each.second.lost != kNever; });
 }
 

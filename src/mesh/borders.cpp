@@ -5,6 +5,7 @@ namespace {
 
 // A distance may change while its next hop stays, and nothing says so.
 constexpr Duration kReviewEvery = 1s;
+constexpr Duration kListedOutOfReach = 10min;
 
 }  // namespace
 
@@ -21,11 +22,12 @@ bool Borders::serves(ExitId exit, bool v4) const {
 }
 
 // Of a border's runs, one in reach counts, and of those the last that was heard of.
-std::vector<Borders::Entry> Borders::list() const {
+std::vector<Borders::Entry> Borders::list(Duration lost_for_at_most) const {
   std::vector<Entry> entries;
   std::pair<Time, Time> latest;
   for (const auto& [id, known] : standings_.known()) {
     if (id != context_.id && !context_.may_be_border(id.hardware())) continue;
+    if (known.lost && context_.now - *known.lost > lost_for_at_most) continue;
     const std::pair recency(known.lost.value_or(kNever), known.heard);
     if (!entries.empty() && entries.back().exit == id.hardware()) {
       if (recency < latest) continue;
@@ -70,14 +72,15 @@ void Borders::poll() {
     review_at_ = context_.now + kReviewEvery;
     standings_.forget_the_long_lost();
   }
-  bool changed = false;
-  if (standings_.take_change() ||
-      (due && std::exchange(listed_, context_.listed_borders) != context_.listed_borders)) {
-    const std::vector<Entry> before = std::exchange(entries_, list());
-    changed = before != entries_;
-  } else if (!due) {
-    return;
+  if (!standings_.take_change() && !due) return;
+  std::vector<ExitId> absent;
+  for (const Entry& entry : list(Standings::kKeptOutOfReach)) {
+    if (!entry.anchor) absent.push_back(entry.exit);
   }
+  std::vector<Entry> entries = list(kListedOutOfReach);
+  const bool changed = entries != entries_ || absent != absent_;
+  entries_ = std::move(entries);
+  absent_ = std::move(absent);
   if (due) {
     for (const bool v4 : {false, true}) correct_distances(v4);
   }

@@ -32,6 +32,8 @@ class Borders {
   // In order of id, with those that have been out of reach for under ten minutes.
   const std::vector<Entry>& all() const { return entries_; }
   const Entry* find(ExitId exit) const;
+  // All that are out of reach, and that any router here has reached in the last day.
+  const std::vector<ExitId>& absent() const { return absent_; }
   // Called from poll() when any answer above has changed.
   void watch(std::function<void()> on_change) { watchers_.push_back(std::move(on_change)); }
 
@@ -42,7 +44,7 @@ class Borders {
   void poll();
 
  private:
-  std::vector<Entry> list() const;
+  std::vector<Entry> list(Duration lost_for_at_most) const;
   std::optional<ExitId> choose(bool v4) const;
   void correct_distances(bool v4);
 
@@ -51,9 +53,9 @@ class Borders {
   Mesh& mesh_;
   Standings& standings_;
   std::vector<Entry> entries_;
+  std::vector<ExitId> absent_;
   std::array<std::optional<ExitId>, 2> best_;  // IPv6, then IPv4
   std::vector<std::function<void()>> watchers_;
-  std::optional<std::set<uint32_t>> listed_;  // as at the last review
   Time review_at_;
 };
 

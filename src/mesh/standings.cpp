@@ -3,9 +3,6 @@
 namespace tidemesh::mesh {
 namespace {
 
-// News outruns the route to its border. Past this, only a border in reach is spoken of, or routers that start
-// would keep a dead one's standing alive for ever.
-constexpr Duration kFresh = 5s;
 // After an absence this long, others may have forgotten what they were told.
 constexpr Duration kSurelyKept = Standings::kKeptOutOfReach / 2;
 // So that a border that keeps restarting pushes out no other.
@@ -17,7 +14,7 @@ bool in_range(const Standing& standing) {
 }
 
 // Roughly. A message has room for a third more.
-size_t size_of(const Standing& standing) { return 16 + 18 * standing.networks.size(); }
+size_t size_of(const Standing& standing) { return 19 + 18 * standing.networks.size(); }
 
 }  // namespace
 
@@ -27,7 +24,7 @@ void Standings::publish(Upstreams upstream, uint8_t preference, const std::vecto
   const bool translates = context_.settings.translates;
   if (last.upstream != upstream || last.preference != preference || last.translates != translates ||
       last.networks != networks)
-    take({context_.id, last.serial + 1, upstream, preference, translates, networks}, std::nullopt);
+    take({{context_.id, last.serial + 1, upstream, preference, translates, networks}}, std::nullopt);
 }
 
 bool Standings::reaches(RouterId id) const {
@@ -65,11 +62,12 @@ void Standings::forget_the_long_lost() {
   }
 }
 
-void Standings::take(const Standing& standing, std::optional<NeighbourId> from) {
+void Standings::take(const Word& word, std::optional<NeighbourId> from) {
+  const Standing& standing = word.standing;
   const auto old = known_.find(standing.id);
   if (old == known_.end()) {
     if (!make_room(standing.id)) return context_.count("mesh.standings_full");
-    if (!reaches(standing.id)) known_[standing.id].lost = context_.now;
+    if (!reaches(standing.id)) known_[standing.id].lost = context_.now - Seconds(word.lost_for_s);
   } else {
     const uint32_t serial = old->second.standing.serial;
     if (from && standing.serial >= serial) peers_.at(*from).owed.erase(standing.id);
@@ -117,10 +115,6 @@ void Standings::on_next_hop_changed(Anchor anchor) {
     found->second.lost = lost.value_or(context_.now);
   } else if (lost && context_.now - *lost >= kSurelyKept) {
     owe(id);
-  } else if (lost) {
-    for (const auto& [neighbour, peer] : peers_) {
-      if (peer.owed.contains(id)) tell_soon(neighbour);
-    }
   }
 }
 
@@ -140,12 +134,12 @@ void Standings::tell(NeighbourId neighbour) {
   }
   for (auto& [id, first_number] : peer.owed) {
     const Known& known = known_.at(id);
-    const bool worth_telling = !known.lost || context_.now - known.heard < kFresh;
-    if (first_number == 0 && worth_telling && under_way + size_of(known.standing) <= kMostBytesInMessage) {
+    if (first_number == 0 && under_way + size_of(known.standing) <= kMostBytesInMessage) {
       first_number = told.number;
       under_way += size_of(known.standing);
     }
-    if (first_number != 0) told.standings.push_back(known.standing);
+    const uint32_t lost_for_s = (context_.now - known.lost.value_or(context_.now)) / 1s;
+    if (first_number != 0) told.standings.push_back({known.standing, lost_for_s});
   }
   if (told.standings.empty()) return;
   const Buffer message = encode(told);
@@ -157,8 +151,10 @@ void Standings::tell(NeighbourId neighbour) {
 
 void Standings::on_message(NeighbourId from, const Told& told) {
   mesh_.send_request(from, encode(Heard{told.number}));
-  for (const Standing& standing : told.standings) {
-    if (standing.id != context_.id && in_range(standing)) take(standing, from);
+  for (const Word& word : told.standings) {
+    if (word.standing.id != context_.id && in_range(word.standing) &&
+        Seconds(word.lost_for_s) < kKeptOutOfReach)
+      take(word, from);
   }
 }
 

@@ -28,17 +28,23 @@ class Standings {
  public:
   // Past this, the one that has been out of reach for longest is forgotten.
   static constexpr size_t kMost = 1024;
-  static constexpr Duration kKeptOutOfReach = 10min;
+  // A border that has been gone for longer is taken to have been removed, rather than cut off.
+  static constexpr Duration kKeptOutOfReach = 24h;
 
   struct Known {
     Standing standing;
     Time heard;
     std::optional<Time> lost;  // since when its router has been out of reach
   };
+  struct Word {
+    Standing standing;
+    uint32_t lost_for_s = 0;  // or routers that start in turn would keep a dead border's standing for ever
+    auto fields() { return std::tie(standing, lost_for_s); }
+  };
   struct Told {
     static constexpr Topic kTopic = Topic::standings;
     uint32_t number = 0;
-    std::vector<Standing> standings;
+    std::vector<Word> standings;
     auto fields() { return std::tie(number, standings); }
   };
   struct Heard {
@@ -75,7 +81,7 @@ class Standings {
   bool reaches(RouterId id) const;
   bool make_room(RouterId id);
   void forget(RouterId id);
-  void take(const Standing& standing, std::optional<NeighbourId> from);
+  void take(const Word& word, std::optional<NeighbourId> from);
   void owe(RouterId id, std::optional<NeighbourId> except = std::nullopt);
   void tell_soon(NeighbourId neighbour);
   void tell(NeighbourId neighbour);

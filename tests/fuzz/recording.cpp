@@ -129,6 +129,14 @@ Recording record(Mode mode) {
   mesh.hear(1, arrive(3, 13));
   for (const uint8_t neighbour : {1, 2}) mesh.link(0, neighbour, true);
   mesh.run(1s);
+  // Two phones leave a router that is cut off, so router 0 speaks unasked as a border, and is spoken to.
+  for (const uint8_t number : {3, 4}) mesh.hear(6, arrive(number, 10 + number));
+  mesh.link(6, 2, false);
+  mesh.run_until(0, [](const Router& router) { return router.status().routers < kRouters; });
+  mesh.hear(0, arrive(3, 13));
+  mesh.hear(4, arrive(4, 14));
+  mesh.link(6, 2, true);
+  mesh.run_until(0, [](const Router& router) { return router.status().routers == kRouters; });
 
   // The operator's messages, to and from router 0.
   for (const uint8_t router : {0, 4}) {
