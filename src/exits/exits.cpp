@@ -17,7 +17,9 @@ constexpr Duration kLongestReminder = 300ms;
 // Time for a dead router to be found so, after which the borders need no question. A datagram that is held
 // can spare less of it.
 constexpr Duration kFoundDead = 2s;
-constexpr Duration kLoneDatagramSpares = 600ms;
+constexpr Duration kLoneDatagramSpares = 400ms;
+// The flood can take over a second to cross a district.
+constexpr Duration kFarBorderSpeaks = 500ms;
 // Well within bpf::FlowSet::kGuessLife.
 constexpr Duration kLately = 20s;
 // A call that a phone brings is heard this soon, and then makes no such pause for so long, unanswered. A new
@@ -26,6 +28,7 @@ constexpr Duration kCallResumes = 500ms;
 constexpr Duration kCallPause = 250ms;
 constexpr Duration kCallProven = 1s;
 constexpr Duration kListenEvery = 100ms;
+constexpr Duration kOneTry = 150ms;
 // A flow that is bound as idle for so long leaves its set.
 constexpr Duration kLapsed = 24h;
 
@@ -299,11 +302,14 @@ Time Exits::seek_flows(Guest& guest) {
   if (in_reach || !guest.old_router) {
     guest.orphaned = kNever;
     if (needed <= now) canvass_.open(guest.address);
-  } else if (needed <= now) {
+  } else {
     guest.orphaned = std::min(guest.orphaned, now);
   }
   Time done = canvass_.done_at(guest.address);
-  if (guest.orphaned != kNever) done = std::min(done, guest.orphaned + Canvass::kLongestWait);
+  if (guest.orphaned != kNever)
+    done = std::min(done, std::max(guest.orphaned + Canvass::kLongestWait, needed + kFarBorderSpeaks));
+  // No packet is held for longer, however late the old router was given up.
+  done = std::min(done, borders_needed_at(guest, false) + Canvass::kLongestWait);
   guest.complete = done <= now;
   return guest.complete ? kNever : std::min({done, reminder, needed > now ? needed : kNever});
 }
@@ -419,10 +425,15 @@ void Exits::release_unsure(const Guest& guest, const std::vector<Flow>& known,
                            const std::vector<Flow>& placed) {
   if (unsure_.of(guest.address).empty()) return;
   const std::vector<Flow> bound = forwarding_.flows(FlowSide::hosted, guest.address);
+  Time latest = Time::min();
+  for (const auto& [fingerprint, record] : unsure_.of(guest.address)) latest = std::max(latest, record.last);
   for (const Flow& flow : placed) {
     if (!unsure_.of(guest.address).contains(flow.fingerprint)) continue;
-    // Its packets would only come back as guesses.
-    if (unplaced(flow) || find(bound, flow.fingerprint) == nullptr) {
+    // A phone that is kept waiting tries again, and a crowd's earlier tries would fill the links.
+    const bool superseded = find(known, flow.fingerprint) == nullptr && find(known, flow.kind()) == nullptr &&
+                            unsure_.of(guest.address).at(flow.fingerprint).last + kOneTry < latest;
+    // An unplaced flow's packets would only come back as guesses.
+    if (superseded || unplaced(flow) || find(bound, flow.fingerprint) == nullptr) {
       unsure_.discard(guest.address, flow.fingerprint);
       continue;
     }
