@@ -19,8 +19,8 @@ Only the last was built. The others were judged on paper.
 
 So the questions stayed, against the first plan. Their ration, their two scopes and the list of the nearest went. So did the inquiry that each router made about its own flows at a cold start, when it has none.
 
-A router takes a second's silence to mean that no border has the flow. The second begins with the first packet that waits, or 2 s after the roam, so a flow that is quieter gives far borders longer.
-A lone datagram waits 600 ms before it causes a question, since an old router that has just died is often found dead by then.
+A router takes silence to mean that no border has the flow: a second from when it finds the old router gone, and half a second from the first packet that waits. With no such packet it listens for 2.5 s.
+A lone datagram waits 400 ms before it causes a question, since an old router that has just died is often found dead by then. No packet waits over a second in all.
 
 **This rests on a border hearing every roam of the phones whose flows it has.** A design that keeps roams local must keep that true.
 
