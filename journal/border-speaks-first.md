@@ -24,6 +24,23 @@ A lone datagram waits 400 ms before it causes a question, since an old router th
 
 **This rests on a border hearing every roam of the phones whose flows it has.** A design that keeps roams local must keep that true.
 
+## At full size
+
+Simulated `storm` on seed 5306, whose cut leaves the crowd behind one link. Each row is one run. The first is [the older record](flows.md#the-storm-that-the-questions-broke), and was not run again, so other changes lie between it and the rest.
+
+| Rule | New connections over 2 s | Every roam, p99 | Control, busiest link | Packets sent again |
+|---|---|---|---|---|
+| Rationed questions | 0 | 1.14 s | 15% | |
+| Borders speak first. The second of silence begins with the first packet, or up to 600 ms later. | **179** | 0.81 s | 17.0% | 35,492 |
+| **No packet waits over a second, and only a phone's latest try is sent again** | 0 | 0.55 s | 16.3% | 21,179 |
+
+The last run had 41,159 roams and 60 dead routers. Borders spoke 353 times unasked, and 140 inquiries made 1,081 questions.
+
+**The wrong guess** was that a second's wait is harmless within a promise of two. A storm of 300 routers held. But each waiting phone had tried five times by then, and all five were sent again on the one link, whose queue most likely made the rest of the delay.
+The last row's two changes were not measured apart, and it also has a change to flows with no way out.
+
+To save time, the storm was also cut down to its worst nine seconds. That broke `roam_reached` 1,133 times with the code that holds at full size, probably since the lab probes 2,000 roams however short the run is.
+
 ## A router that starts in a split
 
 A call that crossed a split to a restarting router waited rightly for 3 s, and then left by the wrong border. The first guess was that borders should speak to a router that has started, but that call's border was out of reach.

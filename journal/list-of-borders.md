@@ -28,7 +28,7 @@ passes one on without waiting for its own receipt to arrive.
 A standing belongs to one run of a daemon, so nothing has to order two runs, or be kept on a disk. Whether a border lives is not flooded at all:
 the route to it says so. Three rules came from thinking about what could stay for ever, or go missing:
 
-- A neighbour is told only of borders in reach, and of fresh news. Otherwise routers that restart in turn would hand a dead border's standing back and forth.
+- A neighbour is told only of borders in reach, and of fresh news. Otherwise routers that restart in turn would hand a dead border's standing back and forth. [That later changed](border-speaks-first.md#a-router-that-starts-in-a-split).
 - Routers forget a lost border at slightly different moments. One that still remembers would see no news at the merge, and pass nothing on. So a border that returns after half that time is news again.
 - What a neighbour is owed outlasts its link, so a flap costs nothing. A new neighbour costs 14 bytes for each border, beside 21 for each router.
 
