@@ -35,6 +35,7 @@ Simulated `storm` on seed 5306, whose cut leaves the crowd behind one link. Each
 | **No packet waits over a second, and only a phone's latest try is sent again** | 0 | 0.55 s | 16.3% | 21,179 |
 
 The last run had 41,159 roams and 60 dead routers. Borders spoke 353 times unasked, and 140 inquiries made 1,081 questions.
+Seed 8811 then held every promise too, with a p99 of 103 ms and 14.1% control, against 99 ms and 12% in the older record.
 
 **The wrong guess** was that a second's wait is harmless within a promise of two. A storm of 300 routers held. But each waiting phone had tried five times by then, and all five were sent again on the one link, whose queue most likely made the rest of the delay.
 The last row's two changes were not measured apart, and it also has a change to flows with no way out.
