@@ -117,6 +117,9 @@ def test_new_connections_leave_a_dead_provider_within_two_seconds_and_its_return
 @pytest.mark.long
 def test_a_lost_exits_connections_are_ended_after_thirty_seconds(district: Providers) -> None:
     phone = district.start()
+    # The server would refuse a datagram that came by another exit, but the refusal must be the router's.
+    district.server.nft("table ip quiet { chain out { type filter hook output priority 0; "
+                        "icmp type destination-unreachable drop; }; }")
     near, far = connect(district.server, SERVER, phone)
     with near, far, calling(district.server, SERVER, phone) as call:
         district.net.cut_off(district.borders[0])

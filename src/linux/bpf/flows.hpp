@@ -93,9 +93,9 @@ struct FlowSet {
 
   static __u32 beat_of(__u64 now) { return (now >> kBeatShift) % kBeats; }
 
-  // At the phone's router.
+  // At the phone's router. A caller that cannot answer for an ended flow leaves it to one that can.
   __attribute__((always_inline)) Course steer(__u64 now, __u32 fingerprint, Role role,
-                                              const Steering& steering) {
+                                              const Steering& steering, bool answers = true) {
     const __u32 best = steering.best[fingerprint & kFlowIsV4];
     const bool wraps = steering.wraps != 0;
     if (role == Role::query) return {Course::send, wraps ? best : 0};
@@ -123,7 +123,7 @@ struct FlowSet {
     }
     if (entry.state == ended) {
       // A sender of datagrams that takes no notice goes on by another exit.
-      *place = (fingerprint & kFlowIsTcp) != 0 ? after_use(entry, beat, Role::closing) : Entry{};
+      if (answers) *place = (fingerprint & kFlowIsTcp) != 0 ? after_use(entry, beat, Role::closing) : Entry{};
       return {Course::end, 0};
     }
     if (entry.exit == 0 && entry.state == open) entry.exit = best;

@@ -28,17 +28,18 @@ VERIFIED_ONCE bool note_ends(__u32 owner, __u32 fingerprint, __u32 peer, __u32 p
 }
 
 // Gives a Course. With no room for a set, the flow is not recorded.
-VERIFIED_ONCE __u64 steer_flow(__u32 owner, __u32 fingerprint, Role role) {
+VERIFIED_ONCE __u64 steer_flow(__u32 owner, __u32 fingerprint, Role role, bool at_hub) {
   FlowSet* set = find_or_add(&hosted_flows, owner);
-  const Course course = set != nullptr ? set->steer(flow_clock(), fingerprint, role, tables.steering)
+  const Course course = set != nullptr ? set->steer(flow_clock(), fingerprint, role, tables.steering, at_hub)
                                        : tables.no_flows.steer(0, fingerprint, Role::query, tables.steering);
   return __builtin_bit_cast(__u64, course);
 }
 
-INLINE Course course_of(__sk_buff* frame, const Packet& packet, __u32 owner, __u32& fingerprint) {
+INLINE Course course_of(__sk_buff* frame, const Packet& packet, __u32 owner, __u32& fingerprint,
+                        bool at_hub) {
   const FlowOfPacket flow = flow_of(frame, packet, owner);
   fingerprint = flow.fingerprint;
-  const auto course = __builtin_bit_cast(Course, steer_flow(owner, fingerprint, flow.role));
+  const auto course = __builtin_bit_cast(Course, steer_flow(owner, fingerprint, flow.role, at_hub));
   if (fingerprint % kFlowKinds == (kFlowIsTcp | kFlowIsV4) && packet.payload != 0)
     note_ends(owner, fingerprint, swapped(packet.destination.words[3]), packet.ports(frame));
   return course;
@@ -48,7 +49,7 @@ INLINE Course course_of(__sk_buff* frame, const Packet& packet, __u32 owner, __u
 INLINE Snag steer_usual(__sk_buff* frame, Packet& packet) {
   if (packet.is_icmp_error(frame)) return Snag::needs_hub;
   __u32 fingerprint;
-  const Course course = course_of(frame, packet, owner_of(packet, packet.source), fingerprint);
+  const Course course = course_of(frame, packet, owner_of(packet, packet.source), fingerprint, false);
   packet.wrapping = {course.exit};
   return course.action == Course::send ? Snag::none : Snag::needs_hub;
 }
@@ -106,7 +107,7 @@ INLINE Snag steer_at_hub(__sk_buff* frame, Packet& packet, Hop& hop) {
   const __u32 from = frame->ingress_ifindex;
   if (!is_hosted(owner)) return from == 0 || from == tables.access ? Snag::exit_awaited : Snag::none;
   __u32 fingerprint;
-  const Course course = course_of(frame, packet, owner, fingerprint);
+  const Course course = course_of(frame, packet, owner, fingerprint, true);
   if (course.action == Course::end) return Snag::exit_lost;
   if (course.action == Course::send) {
     packet.wrapping = {course.exit};
