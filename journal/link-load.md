@@ -22,3 +22,5 @@ The outlet reckons 1/256 slow on purpose, so under a flood that never pauses the
 The outlet now keeps that difference and leaves it out, and the test holds the two within 10 ms. What is dropped has not changed.
 
 **Seen in the browser.** The first map drew a phone's path in white over the one link that the operator was looking for. A full or overloaded link now keeps its colour on the path.
+
+**Cost.** `bench_survey 1200 7` and `1200 8` give 45 to 51 kB on the busiest link for an idle district's `topology`, where the manual had 39 to 50. A loaded district was not measured.
