@@ -56,7 +56,4 @@ A quiet flow whose border is beyond a split looks exactly like a new one: the sa
 
 A kernel whose daemon is stopped cannot know that a phone has been away, or ask anyone. It must either take an unknown datagram for new, or give none of its phones a new UDP flow. It does the first (`call-returns-to-a-paused-router`).
 
-## Still open
-
-If the old router has failed, and the flow's border says nothing for the whole second, a quiet flow still moves (`quiet-call-leaves-a-dead-router-while-its-border-is-paused`).
-A paused border's kernel would let the right guess out, so a guess to every border would save it. That costs a packet to each border for each new flow of a crowd, and was not built.
+A quiet flow also looks new if its old router is dead and its border is silent: see [the resets that were left](resets-after-two-faults.md#a-silent-border-is-a-limit).

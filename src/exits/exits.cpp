@@ -86,9 +86,13 @@ void Exits::on_arrived(const Arrival& arrival) {
   const bool met = guests_.contains(address);
   Guest& guest = guests_[address];
   if (!met) guest.sought = context_.now;
+  // A rival's location that is outbid at once was no roam.
+  const bool stayed = arrival.from == Arrival::From::here ||
+                      (arrival.after_rival && met && guest.left > context_.now - kCallPause);
   if (std::exchange(guest.left, kNever) != kNever) --departed_;
   guest.address = address;
   guest.phone = arrival.phone;
+  guest.seems_away = false;
   if (context_.now > guest.arrived + kCallResumes) guest.newcomer = false;
   listen_afresh(guest);
   const std::vector<Flow> flows = forwarding_.flows(FlowSide::hosted, address);
@@ -99,7 +103,7 @@ void Exits::on_arrived(const Arrival& arrival) {
     if (outlook_.wraps() && was_silent && may_have_worked_elsewhere(flow))
       guest.waits.resume(flow.fingerprint, context_.now);
   }
-  if (arrival.from != Arrival::From::here || guest.heir) {
+  if (!stayed || guest.heir) {
     guest.complete = guest.vouched = guest.newcomer = arrival.from == Arrival::From::nowhere;
     guest.old_router = arrival.old_router;
     guest.old_version = arrival.old_version;
@@ -110,12 +114,20 @@ void Exits::on_arrived(const Arrival& arrival) {
     canvass_.forget(address);
   }
   if (guest.vouched) canvass_.forget(address);
+  // At the end of a restart, the kernel must not go by what was known before these flows.
+  if (sweeping_.due() <= context_.now) sweep();
   if (outlook_.wraps()) review(guest);
 }
 
-// A flow may name a border that was lost before this daemon started.
+void Exits::on_disconnected(Ipv4 address) {
+  Guest& guest = guests_.at(address);
+  guest.seems_away = true;
+  if (outlook_.wraps()) review(guest);
+}
+
+// A flow may wait for a border that was lost before this daemon started.
 void Exits::note_exit(const Flow& flow) {
-  if (flow.exit && flow.v4() && outlook_.hear_of(*flow.exit))
+  if (flow.v4() && (flow.exit || unplaced(flow)) && outlook_.hear_of(flow.exit))
     context_.after(sweeping_, 0s, [this] { sweep(); });
 }
 
@@ -221,7 +233,8 @@ void Exits::on_let_out(ExitId border, const LetOut::Phone& phone) {
   for (ToldFlow& flow : heard(phone.flows)) {
     flow.exit = border;
     const bool may_have_moved = flow.overflow() || flow.opening || (!flow.tcp() && flow.idle > kLately);
-    (may_have_moved && guest.stale.size() < kMaxFlows ? guest.stale : news).push_back(flow);
+    ((may_have_moved || guest.complete) && guest.stale.size() < kMaxFlows ? guest.stale : news)
+        .push_back(flow);
   }
   if (!news.empty() || guest.complete || canvass_.done_at(guest.address) <= context_.now)
     review(guest, std::move(news));
@@ -232,7 +245,8 @@ void Exits::on_unsure(const UnsurePacket& packet) {
   if (found == guests_.end() || found->second.left != kNever) return;
   context_.count("exits.guesses");
   allow_for_stall(found->second);
-  if (unsure_.add(packet)) review(found->second);
+  const bool is_back = std::exchange(found->second.seems_away, false);
+  if (unsure_.add(packet) || is_back) review(found->second);
 }
 
 void Exits::on_borders_changed() {
@@ -253,11 +267,9 @@ void Exits::review(Guest& guest, std::vector<ToldFlow> news) {
   const bool hosted = guest.left == kNever;
   allow_for_stall(guest);
   Time due = hosted ? seek_flows(guest) : kNever;
-  // The old router knew better, and a border's overflow must not replace its own.
-  if (guest.vouched) std::erase_if(guest.stale, std::mem_fn(&Flow::overflow));
-  if (guest.complete) std::ranges::move(std::exchange(guest.stale, {}), std::back_inserter(news));
 
   const std::vector<Flow> before = forwarding_.flows(FlowSide::hosted, guest.address);
+  if (guest.complete) take_borders_word(guest, before, news);
   std::vector<Flow> flows = before;
   for (Flow& flow : flows) {
     if (outlook_.doubts(flow, guest.arrived)) flow.idle = kLapsed;
@@ -279,7 +291,8 @@ void Exits::review(Guest& guest, std::vector<ToldFlow> news) {
 
   const bool wary = now < wary_until(guest);
   if (wary) due = std::min(due, wary_until(guest));
-  const bool complete = (guest.complete && !wary && !is_undecided(guest, flows)) || !outlook_.wraps();
+  const bool complete =
+      (guest.complete && !wary && !guest.seems_away && !is_undecided(guest, flows)) || !outlook_.wraps();
   std::vector<Flow> changed = flows;
   std::erase_if(changed, [&](const Flow& flow) { return std::ranges::count(before, flow) > 0; });
   forwarding_.bind_flows(guest.address, changed, complete);
@@ -287,6 +300,18 @@ void Exits::review(Guest& guest, std::vector<ToldFlow> news) {
   guest.review_due = due;
   if (due == kNever || !hosted) return guest.review.cancel();
   guest.review.set(context_.timers, due, [this, &guest] { review(guest); });
+}
+
+// A border goes by address and port alone, so it may name a rival phone's flow, or one that has since been
+// ended. It cannot overrule the old router, nor move a flow that is in use here.
+void Exits::take_borders_word(Guest& guest, const std::vector<Flow>& known,
+                              std::vector<ToldFlow>& news) const {
+  for (const ToldFlow& flow : std::exchange(guest.stale, {})) {
+    const Flow* ours = find(known, flow.fingerprint);
+    const bool placed = ours != nullptr && ours->exit;
+    const bool in_use = placed && !flow.overflow() && ours->idle < context_.now - guest.sought;
+    if (guest.vouched ? !placed && !flow.overflow() : !in_use) news.push_back(flow);
+  }
 }
 
 // The old router hands the flows over unasked, and so do the borders if it is out of reach. They cannot know
@@ -359,7 +384,7 @@ void Exits::place_in_overflow(const Guest& guest, std::vector<Flow>& flows) cons
 }
 
 // Adds those that nobody knows, once that is clear: as new, or as waiting for a border that is out of reach.
-Time Exits::place_unsure(const Guest& guest, std::vector<Flow>& flows) {
+Time Exits::place_unsure(Guest& guest, std::vector<Flow>& flows) {
   const Time now = context_.now;
   Time due = kNever;
   std::vector<uint32_t> given_up;
@@ -393,6 +418,7 @@ Time Exits::place_unsure(const Guest& guest, std::vector<Flow>& flows) {
     flows.push_back(flow);
   }
   for (const uint32_t fingerprint : given_up) unsure_.discard(guest.address, fingerprint);
+  if (!given_up.empty()) guest.seems_away = true;
   return due;
 }
 

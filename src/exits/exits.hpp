@@ -21,6 +21,7 @@ struct Arrival {
   From from = From::elsewhere;
   std::optional<RouterId> old_router;
   uint32_t old_version = 0;  // of the location that this router's will replace
+  bool after_rival = false;  // that location is another phone's
 };
 
 // Keeps the sets of flows of the phones at this router right (docs/exits.md). The kernel adds new flows by
@@ -34,6 +35,8 @@ class Exits {
         Ipv4 outbound);
 
   void on_arrived(const Arrival& arrival);
+  // The access point has let the phone go, but it is still delivered to.
+  void on_disconnected(Ipv4 address);
   void on_withdrawn(Ipv4 address);
   // That router's location for the same phone has replaced this router's.
   void on_moved(Ipv4 address, RouterId new_router, uint32_t version);
@@ -72,6 +75,8 @@ class Exits {
     bool newcomer = false;  // it came with no flows
     bool vouched = false;   // that, or its old router has handed them all over
     bool complete = false;  // that, or the borders have had their say
+    // It may come back with new flows while no daemon runs, so the kernel must take none for new.
+    bool seems_away = false;
     std::optional<Heir> heir;
     std::vector<ToldFlow> stale;   // from borders, until it is known that no other has seen them since
     std::vector<uint32_t> strays;  // flows that left by the default route, while the borders are asked
@@ -90,10 +95,11 @@ class Exits {
   void hand(const Guest& guest, RouterId to);
   // Takes the news, and does all that is due.
   void review(Guest& guest, std::vector<ToldFlow> news = {});
+  void take_borders_word(Guest& guest, const std::vector<Flow>& known, std::vector<ToldFlow>& news) const;
   // These say when they are next due.
   Time seek_flows(Guest& guest);
   Time remind_old_router(Guest& guest, Anchor anchor);
-  Time place_unsure(const Guest& guest, std::vector<Flow>& flows);
+  Time place_unsure(Guest& guest, std::vector<Flow>& flows);
   Time place_strays(Guest& guest, std::vector<Flow>& flows);
   void release_unsure(const Guest& guest, const std::vector<Flow>& known, const std::vector<Flow>& placed);
   void place_in_overflow(const Guest& guest, std::vector<Flow>& flows) const;

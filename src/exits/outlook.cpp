@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "exits/waits.hpp"
+
 namespace tidemesh::exits {
 namespace {
 
@@ -58,7 +60,8 @@ bool Outlook::update() {
   const bool cut_off = !unmet_.empty() && 4 * unmet_.size() >= seats_;
   const size_t hearsay =
       std::ranges::count_if(borders_.absent(), [&](ExitId exit) { return !known_.contains(exit); });
-  const bool wraps = known_.size() + hearsay > 1 || cut_off || std::ranges::any_of(known_, lost);
+  const bool wraps =
+      known_.size() + hearsay > 1 || cut_off || now <= unnamed_until_ || std::ranges::any_of(known_, lost);
   return std::exchange(wraps_, wraps) != wraps || changed || stranded_;
 }
 
@@ -79,8 +82,12 @@ ExitChoice Outlook::choice() const {
   return choice;
 }
 
-bool Outlook::hear_of(ExitId exit) {
-  return known_.try_emplace(exit, Known{.translates = context_.settings.translates, .lost = context_.now})
+bool Outlook::hear_of(std::optional<ExitId> exit) {
+  if (!exit) {
+    unnamed_until_ = context_.now + Waits::kPatience;
+    return !wraps_;
+  }
+  return known_.try_emplace(*exit, Known{.translates = context_.settings.translates, .lost = context_.now})
       .second;
 }
 

@@ -18,8 +18,9 @@ class Outlook {
 
   // For when the borders change, and every few seconds. True if flows must be judged again.
   bool update();
-  // It counts as lost until it is in reach. True if it was unknown.
-  bool hear_of(ExitId exit);
+  // Of a flow's exit, which counts as lost until it is in reach. One that nobody can name counts for as long
+  // as the flow waits. True if update() is due.
+  bool hear_of(std::optional<ExitId> exit);
 
   const mesh::Borders& borders() const { return borders_; }
   ExitChoice choice() const;
@@ -59,6 +60,7 @@ class Outlook {
   // Those that have not been in reach since this daemon started. Any of them may be a border.
   std::vector<uint32_t> unmet_;
   Time merged_until_ = Time::min();
+  Time unnamed_until_ = Time::min();
   std::optional<ExitId> last_best_;  // for IPv4
   Time best_since_ = kNever;         // there has been one without a break
   Time routed_since_ = kNever;       // so has a default route, at each update()

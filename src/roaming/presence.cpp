@@ -135,6 +135,7 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
   if (event == StationEvent::disconnected) {
     if (!where.may_be_here()) return;
     where.state = State::disconnected;
+    for (const Ipv4 routed : station.routed) helpers_.exits.on_disconnected(routed);
     return probe(station, 3 * kAnswerWait);
   }
   if (!was_listed) station.evictions.on_associated(arrived);
@@ -420,8 +421,9 @@ exits::Arrival Presence::arrival_of(const Station& station, Ipv4 address) const 
   if (!before.known()) return {address, station.phone, From::elsewhere};
   if (before.anchor == kSelf && !station.outbid.contains(address))
     return {address, station.phone, From::here};
-  return {address, station.phone, From::elsewhere, mesh_.id_of(before.anchor),
-          best_location(station, address).version};
+  const Outbid best = best_location(station, address);
+  const bool rival = !names(best.phone, station.phone, address);
+  return {address, station.phone, From::elsewhere, mesh_.id_of(before.anchor), best.version, rival};
 }
 
 void Presence::announce(Station& station, Ipv4 address) {

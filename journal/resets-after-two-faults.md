@@ -1,0 +1,51 @@
+# Resets after two faults
+
+Four resets were known after [borders began to speak first](border-speaks-first.md). Three were bugs, and one is a limit. The figures are failures in 301 seeds, with all the fixes together.
+Options that lost were judged on paper.
+
+| Scenario | Before | After |
+|---|---|---|
+| `found-waiting-call-meets-a-rivals-flow-at-a-merge` | 3 | 0 |
+| `rivals-call-from-one-port-at-a-merge`, written once the cause was known | 297 | 0 |
+| `found-call-waits-where-every-router-loses-its-disk` | 301 | 0 |
+| `found-call-from-a-borrowed-address-crosses-to-a-lone-restarting-border` | 301 | 0 |
+| `call-begun-across-a-split-returns-to-a-restarting-router` (41 seeds) | 41 | 0 |
+
+## A rival's flow
+
+At a merge, a duplicate's loser took the winner's location, which the winner's router took back in the same turn. It counted that as a roam from the loser's router, got no set from there, and asked the borders.
+The loser's border named the loser's flow, from the same address and port. Any exit replaced that of a flow which was waiting, so it moved. The old ration on questions had hidden this.
+
+Two rules end it. A rival's location that is outbid at once is no roam. And a border's word fills gaps: it overrules neither the old router, nor, once the search is over, an exit that is in use.
+A MAC address in every wrapping would let borders tell rivals apart, for six more bytes in each packet. Without it, a phone whose old router is dead can still be given its rival's exit.
+
+## A waiting flow is evidence
+
+A call waited for a border beyond a split, whose name its router never knew. Then every router on that side lost its memory, and the new daemon, knowing one border, stopped wrapping.
+The first guess was that disks must name the borders. But the disks were lost too, and the kernel still had the flow. A flow that waits with no exit now keeps its router wrapping, as one that names a lost exit always did.
+
+## A phone that may be away
+
+The borrowed address that named this case played no part, nor did any disk. A call crossed a split for 0.84 s, too short to prove itself, and its pause was taken to show a new flow. The set became complete.
+When the phone came back the daemon was restarting, so the kernel alone gave the call the nearest exit.
+
+| Option | Verdict |
+|---|---|
+| Prove a call sooner | Only moves the bound, and hangs more new flows. |
+| While any border is out of reach, the kernel takes no datagram for new | Covers every return. But some border is nearly always off, so every restart would hold up every phone's new UDP flows. |
+| **The same, only for a phone that seems to be away** | Chosen. It has been disconnected, or has fallen silent in the test for a call. Its next unknown packet or arrival ends that. |
+
+A phone that leaves with neither sign is still `call-returns-to-a-paused-router`.
+
+## A silent border is a limit
+
+In `quiet-call-leaves-a-dead-router-while-its-border-is-paused`, the call has only ever crossed the link between the dead router and the paused one.
+`new-call-after-a-dead-router-beside-a-paused-border` has the same faults and the same roam, but its call begins a second after the roam. Every running daemon has seen the same of both calls: one datagram.
+The second must work in 2 s, and the first must wait for as long as the pause lasts.
+
+The paused border's kernel does know, so two ways to use it were weighed.
+
+| Option | Verdict |
+|---|---|
+| Send a guess to each silent border | The earlier entry's idea, and wrong. The packet gets out, but its answer goes to the dead router, since no daemon has moved the route. So the new router learns nothing, and must still choose. |
+| Let the border's kernel answer questions | It has no key, so both the question and the answer could be forged. It would help only for the 10 s of a trail, and not behind full links. Not built. |
