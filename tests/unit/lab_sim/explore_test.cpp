@@ -25,12 +25,13 @@ TEST(Draw, MeetsEveryVerbEveryDiskAndTheSizesThatMatter) {
       disks.insert(step.disk);
     }
   }
-  // A hung disk has a mix of its own, so that the other seeds keep their meaning.
+  // Hung disks and uploads have mixes of their own, so that the other seeds keep their meaning.
   EXPECT_FALSE(disks.contains(Disk::hung));
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     for (const Step& step : draw_scenario(seed, 80, Mix::delays).steps) {
       if (step.disk == Disk::hung) disks.insert(step.disk);
     }
+    for (const Step& step : draw_scenario(seed, 80, Mix::exits).steps) verbs.insert(word_for(step));
   }
   EXPECT_EQ(verbs.size(), kVerbWords.size());
   EXPECT_EQ(disks.size(), kDiskWords.size());
