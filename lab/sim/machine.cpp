@@ -368,9 +368,9 @@ void Machine::expect_replay(Ipv4 address) {
 }
 
 void Machine::enqueue(Mac neighbour, const Packet& packet, Buffer frame) {
-  const auto [lane, marked] = kernel_.classify(now_, neighbour, packet, frame.size());
-  if (marked) mark_congestion(frame, packet.v6);
-  kernel_.shapers()[neighbour].push(lane, std::move(frame));
+  const bpf::Fate fate = kernel_.classify(now_, neighbour, packet, frame.size());
+  if (fate.marked) mark_congestion(frame, packet.v6);
+  kernel_.shapers()[neighbour].push(fate, std::move(frame));
   dequeue();
   watch_sent(neighbour);
 }

@@ -130,9 +130,9 @@ void Pacer::look(NeighbourId neighbour, Pace& pace) {
   speaker_.set_toll(neighbour, 2 * toll(neighbour));  // Babel's costs are twice the mesh's
   context_.count("mesh.paced_bytes_dropped", traffic.dropped - before.dropped);
   const bool loaded = std::max(pace.phones, latest) > std::min(pace.capacity, 1.0) / 2;
-  // Any burst waits a little. Only a pace that is nearly all used holds phones back.
-  if (traffic.queued != before.queued && std::max(pace.phones, latest) + pace.control > 0.8 * pace.capacity)
-    pace.limited_at = now;
+  // Any burst waits a little. Only a pace that is nearly all used, or that drops, holds phones back.
+  const bool used = std::max(pace.phones, latest) + pace.control > 0.8 * pace.capacity;
+  if ((traffic.queued != before.queued && used) || traffic.dropped != before.dropped) pace.limited_at = now;
   apply(neighbour, pace);
 
   const bool busy =

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "linux/bpf/outlet.hpp"
+#include "linux/bpf/arithmetic.hpp"
 
 // Keeps each of a phone's connections to the border where it began (docs/exits.md). The BPF programs, the
 // daemon and the simulator's kernel all compile this file. Times are in nanoseconds.

@@ -69,6 +69,14 @@ extern "C" SECTION("tc") int mesh_port_in(__sk_buff* frame) {
   return bridge != 0 ? helper<BPF_FUNC_redirect>(bridge, __u64{BPF_F_INGRESS}) : kPass;
 }
 
+// Gives a Fate.
+VERIFIED_ONCE __u32 admit_at_outlet(__u64 now, __u32 bytes, __u32 place_and_markable, __u32 phone,
+                                    __u32 ports) {
+  const __u32 place = place_and_markable % kHops;
+  const Offer offer{bytes, place, phone, ports, place_and_markable >= kHops};
+  return __builtin_bit_cast(__u32, tables.outlets[place].admit(now, offer, tables.usage));
+}
+
 // Names the shaper's class for the packet. False if the packet is to be dropped.
 INLINE bool classify(__sk_buff* frame, const Packet& packet, bool ethernet) {
   const __u8* place = place_of(frame, ethernet, 0);
@@ -77,11 +85,12 @@ INLINE bool classify(__sk_buff* frame, const Packet& packet, bool ethernet) {
   const __u32 phone = sender != kOutside ? sender : index_of(packet, packet.destination);
   const auto now = helper<BPF_FUNC_ktime_get_ns, __u64>();
   watch_sent(*place, now);
-  const Offer offer{frame->len, *place, phone, packet.ports(frame), packet.ecn_capable()};
-  const auto [lane, marked] = tables.outlets[*place].admit(now, offer, tables.usage);
-  if (marked) helper<BPF_FUNC_skb_ecn_set_ce>(frame);
-  frame->priority = class_of(*place, lane);
-  return lane != Lane::dropped;
+  const auto fate = __builtin_bit_cast(
+      Fate,
+      admit_at_outlet(now, frame->len, *place + packet.ecn_capable() * kHops, phone, packet.ports(frame)));
+  if (fate.marked) helper<BPF_FUNC_skb_ecn_set_ce>(frame);
+  frame->priority = class_of(*place, fate);
+  return fate.lane != Lane::dropped;
 }
 
 extern "C" SECTION("tc") int mesh_out(__sk_buff* frame) {

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <linux/types.h>
+#include "linux/bpf/shares.hpp"
 
-// Sorts phones' packets for one neighbour into the two queues of os::Shaper, and drops from heavy flows to
-// keep the second short. The BPF program and the simulator's kernel both compile this file. Times are in
+// Sorts phones' packets for one neighbour into the queues of os::Shaper, and drops from phones that are ahead
+// of their share. The BPF program and the simulator's kernel both compile this file. Times are in
 // nanoseconds.
 namespace tidemesh::bpf {
 
@@ -11,11 +11,22 @@ namespace tidemesh::bpf {
 inline constexpr __u32 kSparseBytes = 1200;
 // Sparse flows pass at once, so their bursts wait in the radio's own queue.
 inline constexpr __u64 kSparseBurst = 16'000'000;
-// Drops begin at this wait, which is enough for one TCP connection to keep the link full. They reach every
-// packet of an average flow when it is kDropRange longer.
-inline constexpr __u64 kTargetQueue = 50'000'000;
+// A phone may be so far ahead of its share before drops begin, in time and in bytes. That is enough for one
+// TCP connection to use it all. Drops reach every packet when it is ahead by the range more.
+inline constexpr __u64 kFreeLead = 50'000'000;
+inline constexpr __u64 kFreeBytes = 5 * kFullFrame;
 inline constexpr __u64 kDropRange = 1 << 28;
-inline constexpr __u64 kLongestQueue = 400'000'000;
+inline constexpr __u64 kDropRangeBytes = 8 * kFullFrame;
+// Beyond this wait, every phone's share halves with each kHalving more.
+inline constexpr __u64 kCrowdedQueue = 200'000'000;
+inline constexpr __u64 kHalving = 1 << 25;
+// A packet may wait half of this, and more the longer its phone has had none through.
+inline constexpr __u64 kLongestQueue = 1'000'000'000;
+inline constexpr __u64 kLongestSparseWait = 150'000'000;
+// TCP's shortest timeout.
+inline constexpr __u64 kPause = 200'000'000;
+// After so long without, a phone gets a packet through even if it is ahead.
+inline constexpr __u64 kHunger = 2'500'000'000;
 // In 1,024ths. A flow that needs more marks than this is not heeding them, so its packets are dropped.
 inline constexpr __u64 kMostMarks = 256;
 inline constexpr __u64 kLately = 1 << 27;
@@ -36,34 +47,26 @@ struct Offer {
 struct Fate {
   Lane lane;
   bool marked;
+  __u16 queue;  // of the bulk lane
 };
 
-// The shaper's handle, and its classes. Class 0 of a neighbour is the parent of its lanes.
+// The shaper's handle, and its classes. Class 0 of a neighbour is the parent of its queues. Those under 8000
+// were 0.4.0's, and may still be there.
 inline constexpr __u32 kShaper = 0x116 << 16;
-inline constexpr __u32 class_of(__u32 place, Lane lane = {}) {
-  return kShaper | place << 4 | static_cast<__u32>(lane);
+inline constexpr __u32 class_of(__u32 place, Fate fate = {}) {
+  return kShaper | 0x8000 | place << 5 | (static_cast<__u32>(fate.lane) + fate.queue);
 }
-
-inline __u64 scattered(__u64 value) { return value * 0x9e3779b97f4a7c15; }
 
 // What each phone and each of its flows has sent by each link lately. That fades in 67 ms, so none is shut
 // out for long. The lightest are forgotten first, which loses little.
 class Usage {
  public:
-  struct Entry {
-    __u32 bytes;
-    __u16 tag : 15;
-    __u16 dropped : 1;  // its last packet was
-    __u16 tick;
-  };
-
-  __attribute__((always_inline)) Entry& of(__u64 now, __u32 link, __u32 phone, __u32 ports) {
+  __attribute__((always_inline)) __u32& of(__u64 now, __u32 link, __u32 phone, __u32 ports) {
     const __u64 hash = scattered(__u64{ports} << 32 | (phone ^ link << 22));
-    const auto tag = static_cast<__u16>(hash >> 40 & 0x7fff);
+    const auto tag = static_cast<__u16>(hash >> 40);
     const auto tick = static_cast<__u16>(now >> 20);
     auto& set = sets_[hash >> 56];
-    // The kernel's verifier follows each branch through the rest of the program, and gives up on too many. So
-    // this has none: it ranks the ways, with the one that matches before the lightest.
+    // This ranks the ways, with the one that matches before the lightest.
     __u64 best = kWorstRank;
     __u64 searching = 1;
     for (__u32 way = 0; way < kWays; ++way) {
@@ -78,23 +81,21 @@ class Usage {
     }
     Entry& chosen = set[opaque(best) % kWays];
     if (searching != 0) chosen = {.tag = tag, .tick = tick};
-    return chosen;
+    return chosen.bytes;
   }
 
+  Shares shares;
+
  private:
+  struct Entry {
+    __u32 bytes;
+    __u16 tag;
+    __u16 tick;
+  };
+
   static constexpr __u32 kTicks = 64;  // of about a millisecond
   static constexpr __u32 kWays = 4;
   static constexpr __u64 kWorstRank = __u64{1} << 40;
-
-  // Keeps the compiler from making a branch of the arithmetic.
-  __attribute__((always_inline)) static __u64 opaque(__u64 value) {
-    asm volatile("" : "+r"(value));
-    return value;
-  }
-  // 1 or 0.
-  __attribute__((always_inline)) static __u64 is_below(__u64 value, __u64 limit) {
-    return opaque(opaque(value - limit) >> 63);
-  }
 
   Entry sets_[256][kWays];
 };
@@ -104,9 +105,10 @@ struct Outlet {
   __u64 empty_at;
   __u64 sparse_empty_at;
   __u64 offered_at;
+  Turns turns;
   __u32 sparse_time;   // what the sparse lane has taken of the last kLately
-  __u32 usual;         // what the flow of an average bulk packet has sent lately
-  __u32 ns_per_byte;   // 0 lets everything pass
+  __u32 usual_wait;    // of the bulk lane, lately
+  __u32 ns_per_byte;   // 0 is taken for 1
   __u32 reckoned_at;   // the same, as of `empty_at`
   __u32 overreckoned;  // how much shorter the real queue is
   // In bytes. They wrap.
@@ -116,52 +118,97 @@ struct Outlet {
   __u32 waited;  // as Traffic::waited
 
   __attribute__((always_inline)) Fate admit(__u64 now, const Offer& offer, Usage& usage) {
-    const auto [bytes, link, phone, ports, markable] = offer;
-    const __u32 pace = ns_per_byte;
-    __u64 queue = empty_at > now ? empty_at - now : 0;
-    if (reckoned_at != pace && reckoned_at != 0) queue = queue * pace / reckoned_at;
-    reckoned_at = pace;
-    empty_at = now + queue;
-    overreckoned = overreckoned < queue ? overreckoned : queue;
-    const __u64 airtime = __u64{bytes} * pace;
-    const __u64 wait = bulk_wait(now, queue);
-
-    Usage::Entry& entry = usage.of(now, link, phone, ports);
-    __u32& flow = entry.bytes;
-    __u32& all_sparse = usage.of(now, link, phone, ~1U).bytes;
-    __u32& all = usage.of(now, link, phone, ~0U).bytes;
-    const bool small = flow + bytes <= kSparseBytes && all_sparse <= 4 * kSparseBytes;
-    const bool sparse = small && sparse_has_room(now, flow, bytes);
-    const __u64 chance = small ? 0 : signal_chance(wait, flow, all, bytes);
-    // A sender that has lost its last packet and paused can slow down no further. Each loss doubles its
-    // pause.
-    const bool spared = entry.dropped && flow == 0 && wait <= kLongestQueue;
-    const bool signal = !spared && draw(now) < chance;
-    entry.dropped = false;
+    const Moment moment = move_on_to(now);
+    const __u32 bytes = offer.bytes;
+    const __u64 airtime = bytes * moment.pace;
+    __u32& flow = usage.of(now, offer.link, offer.phone, offer.ports);
+    bool small = flow + bytes <= kSparseBytes;
+    bool sparse = false;
+    if (small) {
+      __u32& all_sparse = usage.of(now, offer.link, offer.phone, ~0U);
+      small = all_sparse <= 4 * kSparseBytes;
+      sparse = small && sparse_has_room(now, flow, bytes);
+      if (sparse) all_sparse += bytes;
+    }
+    const Fate fate = sparse ? Fate{Lane::sparse} : admit_bulk(moment, offer, small, usage.shares);
+    if (fate.lane == Lane::dropped) {
+      dropped += bytes;
+      return fate;
+    }
     if (sparse) {
       // That leaves a ninth of the link to bulk flows.
-      sparse_empty_at = (sparse_empty_at > now ? sparse_empty_at : now) + airtime + airtime / 8;
+      sparse_empty_at = greater(sparse_empty_at, now) + airtime + airtime / 8;
       sparse_time += airtime;
-      all_sparse += bytes;
-    } else if (small ? wait > 3 * kTargetQueue : signal && (!markable || chance > kMostMarks)) {
-      dropped += bytes;
-      entry.dropped = true;
-      return {Lane::dropped, false};
-    } else if (queue > kShaperBurst) {
+    } else if (moment.queue > kShaperBurst) {
       queued += bytes;
-      waited += bytes * (wait / 1000 * (queue - overreckoned) / queue) / 10'000;
+      waited += bytes * (moment.wait() / 1000 * (moment.queue - overreckoned) / moment.queue) / 10'000;
     }
     // Reckoning a little slow keeps the real queue from creeping past this one.
     empty_at += airtime + airtime / 256;
     overreckoned += airtime / 256;
     // A sparse flow that missed its turn keeps its claim to the next.
     if (sparse == small) flow += bytes;
-    all += bytes;
     passed += bytes;
-    return {sparse ? Lane::sparse : Lane::bulk, signal};
+    return fate;
   }
 
  private:
+  static constexpr __u32 kOverflow = ~2U;  // in place of a phone
+
+  struct Moment {
+    __u64 now;
+    __u64 pace;
+    __u64 queue;  // the airtime of all that waits
+    // In 1,024ths. The bulk lane moves only while the sparse lane leaves the link free.
+    __u64 slowness;
+
+    __attribute__((always_inline)) __u64 wait() const { return queue * slowness / 1024; }
+  };
+
+  __attribute__((always_inline)) Moment move_on_to(__u64 now) {
+    const __u64 pace = greater(ns_per_byte, 1);
+    __u64 queue = beyond(empty_at, now);
+    if (reckoned_at != pace && reckoned_at != 0) queue = queue * pace / reckoned_at;
+    reckoned_at = pace;
+    turns.pass_unused(lesser(beyond(now, empty_at), kLongestQueue) / pace);
+    empty_at = now + queue;
+    overreckoned = lesser(overreckoned, queue);
+
+    const __u64 kept = beyond(kLately, beyond(now, offered_at));
+    offered_at = now;
+    sparse_time = sparse_time * kept / kLately;
+    const Moment moment{now, pace, queue,
+                        1024 * kLately / greater(beyond(kLately, sparse_time), kLately / 9)};
+    usual_wait = (usual_wait * kept + lesser(moment.wait(), kLongestQueue) * (kLately - kept)) / kLately;
+    return moment;
+  }
+
+  // A `small` packet is one that found the sparse lane full. All of those together have one share.
+  __attribute__((always_inline)) Fate admit_bulk(const Moment& moment, const Offer& offer, bool small,
+                                                 Shares& shares) {
+    const auto [busy, shortest] = turns.drain_to(moment.queue / moment.pace, part_of_queue());
+    // What a byte takes in one of the busy queues.
+    const __u64 turn = greater(busy, 1) * moment.pace * moment.slowness / 1024;
+    Share& share = shares.of(moment.now, offer.link, small ? kOverflow : offer.phone);
+    // Nobody is ahead on a link that nobody waits for.
+    const __u64 lead = moment.queue <= kShaperBurst
+                           ? turns.length(share.queue)
+                           : turns.lead(share, 2 * kLongestQueue / moment.pace + 64 * kFullFrame);
+    const __u32 queue = turns.queue_for(share, lead, shortest);
+    const __u64 quiet = share.quiet(moment.now);
+    const __u64 longest = lesser(kLongestQueue / 2 + quiet / 4, kLongestQueue);
+    if (small ? moment.wait() > kLongestSparseWait : turns.length(queue) * turn > longest) return {};
+
+    const __u64 chance = signal_chance(lead, turn);
+    // A sender that has paused can slow down no further, and each loss doubles its pause.
+    const bool spared = quiet > (chance < 1024 ? kPause + moment.wait() : kHunger);
+    const bool signal = !spared && draw(moment.now) < chance;
+    if (signal && (!offer.markable || chance > kMostMarks)) return {};
+    turns.add(moment.now, share, queue, offer.bytes);
+    if (chance < 1024) turns.set_lead(share, lead + offer.bytes);
+    return {Lane::bulk, signal, static_cast<__u16>(queue)};
+  }
+
   // From 0 to 1,023. A fixed limit would shut out whichever steady flow keeps coming just after another.
   __attribute__((always_inline)) __u64 draw(__u64 now) const {
     const __u64 once = scattered(now + passed + dropped);
@@ -175,24 +222,19 @@ struct Outlet {
     return sparse_empty_at + (kSparseBurst * draw(now) * weight >> 19) <= now + kSparseBurst;
   }
 
-  // The bulk lane moves only while the sparse lane leaves the link free, which may be a ninth of the time.
-  __attribute__((always_inline)) __u64 bulk_wait(__u64 now, __u64 queue) {
-    const __u64 since = now > offered_at ? now - offered_at : 0;
-    offered_at = now;
-    sparse_time = since < kLately ? sparse_time * (kLately - since) / kLately : 0;
-    return queue * kLately / (sparse_time < kLately - kLately / 9 ? kLately - sparse_time : kLately / 9);
+  // What a phone gets of one queue's turns, in 1,024ths. Nothing counts the phones: the wait grows until this
+  // fits them.
+  __attribute__((always_inline)) __u64 part_of_queue() const {
+    const __u64 over = beyond(usual_wait, kCrowdedQueue);
+    return (1024 - over % kHalving * 512 / kHalving) >> over / kHalving;
   }
 
   // Of a drop or a mark, in 1,024ths.
-  __attribute__((always_inline)) __u64 signal_chance(__u64 wait, __u32 flow, __u32 all, __u32 bytes) {
-    // Many flows get a phone eight shares at most.
-    const __u32 own = (flow > all / 8 ? flow : all / 8) + bytes / 4;
-    usual = (__u64{usual} * 7 + own) / 8;
-    if (wait <= kTargetQueue) return 0;
-    // The square keeps drops rare while a few connections share the link.
-    const __u64 excess = (wait - kTargetQueue) / (kDropRange >> 10);
-    const __u64 chance = excess * excess / 1024 + excess / 16;
-    return wait > kLongestQueue ? 1024 : chance * own / (usual + 1);
+  __attribute__((always_inline)) static __u64 signal_chance(__u64 lead, __u64 turn) {
+    const __u64 over = beyond(lead * turn, greater(kFreeLead, kFreeBytes * turn));
+    const __u64 excess = over * 1024 / greater(kDropRange, kDropRangeBytes * turn);
+    // The square keeps drops rare for a phone with few connections.
+    return excess * excess / 1024 + excess / 16;
   }
 };
 

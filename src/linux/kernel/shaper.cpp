@@ -13,7 +13,6 @@ using bpf::Lane;
 constexpr uint32_t kNoRate = 1;
 constexpr uint32_t kAnyRate = UINT32_MAX;
 constexpr uint32_t kNanosecondsPerTick = 64;
-constexpr uint32_t kQuantum = 1514;
 
 tcmsg root_of(int link) { return {.tcm_ifindex = link, .tcm_handle = bpf::kShaper, .tcm_parent = TC_H_ROOT}; }
 
@@ -25,16 +24,16 @@ Request add_root(int link) {
       .nest(TCA_OPTIONS, [&](Request& options) { options.number(TCA_HTB_INIT, shaper); });
 }
 
-Request set_class(int link, uint8_t place, Lane lane, uint32_t rate, uint16_t flags) {
-  const bool parent = lane == Lane{};
+Request set_class(int link, uint8_t place, bpf::Fate fate, uint32_t rate, uint16_t flags) {
+  const bool parent = fate.lane == Lane{};
   const tcmsg header{.tcm_ifindex = link,
-                     .tcm_handle = bpf::class_of(place, lane),
+                     .tcm_handle = bpf::class_of(place, fate),
                      .tcm_parent = parent ? bpf::kShaper : bpf::class_of(place)};
   const tc_htb_opt limits{.rate = {.linklayer = TC_LINKLAYER_ETHERNET, .rate = rate},
                           .ceil = {.linklayer = TC_LINKLAYER_ETHERNET, .rate = parent ? rate : kAnyRate},
                           .buffer = bpf::kShaperBurst / kNanosecondsPerTick,
                           .cbuffer = bpf::kShaperBurst / kNanosecondsPerTick,
-                          .quantum = kQuantum};
+                          .quantum = bpf::kFullFrame};
   return Request(RTM_NEWTCLASS, flags, header).text(TCA_KIND, "htb").nest(TCA_OPTIONS, [&](Request& options) {
     options.number(TCA_HTB_PARMS, limits);
   });
@@ -69,12 +68,10 @@ void Shaper::set_pace(const Netlink::Attempt& attempt, int link, uint8_t place, 
 int Shaper::build(const Netlink::Attempt& attempt, int link, uint8_t place, uint32_t ns_per_byte) {
   int error = attempt(add_root(link));
   if (error != 0 && error != EEXIST) return error;
-  for (const Request& request : {set_parent(link, place, ns_per_byte, NLM_F_CREATE),
-                                 set_class(link, place, Lane::sparse, kAnyRate, NLM_F_CREATE),
-                                 set_class(link, place, Lane::bulk, kNoRate, NLM_F_CREATE)}) {
-    error = attempt(request);
-    if (error != 0) break;
-  }
+  error = attempt(set_parent(link, place, ns_per_byte, NLM_F_CREATE));
+  if (error == 0) error = attempt(set_class(link, place, {Lane::sparse}, kAnyRate, NLM_F_CREATE));
+  for (uint16_t queue = 0; queue < bpf::kBulkQueues && error == 0; ++queue)
+    error = attempt(set_class(link, place, {.lane = Lane::bulk, .queue = queue}, kNoRate, NLM_F_CREATE));
   return error;
 }
 

@@ -10,8 +10,9 @@ namespace tidemesh::os {
 // The queues in which phones' packets wait for a neighbour's pace: an HTB queueing discipline on each mesh
 // interface. mesh_out names each packet's class. Control packets have none, and so pass every queue.
 //
-// A neighbour has a parent class with the pace, and a class under it for each lane. The sparse lane never
-// waits, but is charged to the parent. The bulk lane has no rate of its own, and borrows what is left.
+// A neighbour has a parent class with the pace, and a class under it for each queue. The sparse lane's never
+// waits, but is charged to the parent. The bulk lane's have no rate of their own, and borrow what is left in
+// turn.
 class Shaper {
  public:
   // `inherited` says that the last daemon's classes are there, with the paces of other neighbours.

@@ -60,7 +60,7 @@ class Pacer : public testing::Test {
     const bpf::Fate fate =
         outlet.admit(now, {flow.bytes, 1, flow.phone.value_or(index), index, flow.markable}, usage);
     flow.marked += fate.marked;
-    shaper.push(fate.lane, std::move(frame));
+    shaper.push(fate, std::move(frame));
     dequeue(wire);
   }
 
@@ -182,27 +182,36 @@ TEST(FairDrop, APhonesTrafficOnOneLinkCostsItNothingOnAnother) {
   EXPECT_EQ(passed, 10U);
 }
 
-TEST(FairDrop, ASenderThatPausesAfterALossIsSparedTheNext) {
+TEST(FairDrop, APhoneThatPausesAfterALossIsSparedTheNext) {
   bpf::Usage usage{};
   bpf::Outlet outlet{.ns_per_byte = 4000};
   int losses = 0;
-  bool lost = false;
-  for (int64_t now = 1s / 1ns; now < 100s / 1ns; now += 200ms / 1ns) {
-    outlet.empty_at = now + 250ms / 1ns;
-    const bool before =
-        std::exchange(lost, outlet.admit(now, {1500, 1, 7, 0}, usage).lane == bpf::Lane::dropped);
-    ASSERT_FALSE(lost && before);
-    losses += lost;
+  for (uint64_t ms = 1000; ms < 100'000; ++ms) {
+    const auto lost = [&](uint32_t phone) {
+      return outlet.admit(ms * 1'000'000, {1500, 1, phone, 0}, usage).lane == bpf::Lane::dropped;
+    };
+    lost(100 + ms % 30);
+    if (ms % 800 != 0) continue;
+    ASSERT_FALSE(lost(7) && ms > 5000) << ms;
+    for (int more = 0; more < 5; ++more) losses += lost(7);
   }
   EXPECT_GT(losses, 100);
 }
 
-TEST_F(Pacer, ManyFlowsGetAPhoneEightSharesAtMost) {
+TEST_F(Pacer, ManyFlowsGetAPhoneOneShare) {
+  connect({});
+  flows.assign(32, {10ms, 1500, 1000});
+  flows.push_back(flood(1200));
+  offer(10s);
+  EXPECT_GT(flows.back().carried * 1500 * 8 / 10e3, 1750 / 2);
+}
+
+TEST_F(Pacer, ManySparseFlowsGetAPhoneABoundedPartMore) {
   connect({});
   flows.assign(200, {10ms, 100, 1000});
   flows.push_back({1ms, 100});
   offer(10s);
-  EXPECT_GT(flows.back().carried * 100 * 8 / 10e3, 1700 / 10);
+  EXPECT_GT(flows.back().carried * 100 * 8 / 10e3, (1750 - 600) / 2);
 }
 
 TEST_F(Pacer, NoneOfManyFlowsIsShutOut) {
