@@ -109,7 +109,8 @@ void Caretaker::post(Mailbox::Job job) {
 
 void Caretaker::run() {
   try {
-    if (site_.cpu) allow_cpus({*site_.cpu});
+    // It shares locks with the carriers, if only the heap's, so it must not queue behind the daemons.
+    if (usher_ != nullptr) run_before_daemons("caretaker", Urgency::chores);
     while (!stopped_) wait_for_work();
   } catch (...) {
     listener_.failed(std::current_exception());
@@ -124,6 +125,7 @@ void Caretaker::wait_for_work() {
   // The dumps load the machine, so what a daemon says after the end is not of the scenario's making.
   const Daemon::Wait wait =
       process_ && !finished_ ? daemon_->listen(*process_, listener_.report) : Daemon::Wait{};
+  if (turn_to_start_ && !daemon_->loading()) turn_to_start_ = {};
   const int16_t serves = flash_.hung() ? 0 : POLLIN;
   std::array<pollfd, 3> fds{{{doorbell_.get(), POLLIN}, {syncs_.get(), serves}, {wait.fd, POLLIN}}};
   poll(fds.data(), fds.size(),
@@ -170,6 +172,8 @@ void Caretaker::carry_out(const Step& step) {
 
 void Caretaker::start(Disk disk) {
   kill();
+  // From time 0, the scenario alone says when a daemon starts.
+  if (usher_ != nullptr && began_ == Time{}) turn_to_start_ = usher_->wait_for_turn(*site_.cpu);
   if (!board_) {
     board_ = std::make_unique<Board>(site_);
     if (!radio_up_) board_->network.set_up(board_->tap(Port::radio).index, false);
@@ -181,6 +185,7 @@ void Caretaker::start(Disk disk) {
   counted_at_ = monotonic_now();
   if (clock_) clock_->impose_on(command);
   in_new_thread([&] {
+    if (site_.cpu) allow_cpus({*site_.cpu});
     board_->network.enter();
     syncs_ = intercept_syncs();
     process_.emplace(sandbox_.spawn(command));
@@ -223,6 +228,7 @@ void Caretaker::kill() {
 void Caretaker::reap() {
   if (process_ && usher_ != nullptr) usher_->leave(*process_);
   process_.reset();
+  turn_to_start_ = {};
 }
 
 void Caretaker::count_usage() {

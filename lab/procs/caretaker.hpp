@@ -87,6 +87,7 @@ class Caretaker {
   // is busy. So a board that loses its power is only unplugged, and goes at the next such loss or at the end.
   std::unique_ptr<Board> dead_board_;
   std::optional<Process> process_;
+  std::unique_lock<std::mutex> turn_to_start_;
   Fd syncs_;
   std::optional<Counter> instructions_;
   bool paused_ = false;

@@ -29,7 +29,7 @@ void Carrier::run(const std::function<bool()>& done) {
     }
     const Time woke = now();
     set_measuring(woke >= world_.origin(shard_).value_or(kNever) && !world_.finished(shard_));
-    if (measuring_) lag_.tick(late);
+    if (measuring_) measure_tick(woke, late);
     mailbox_.run_jobs();
     world_.advance(shard_, woke);
     // The kernel forwards inside write(), so a packet that was just delivered goes on in the same tick.
@@ -41,7 +41,22 @@ void Carrier::run(const std::function<bool()>& done) {
 }
 
 void Carrier::set_measuring(bool measuring) {
-  if (std::exchange(measuring_, measuring) != measuring) cpu_used_ = ticker_.cpu_used() - cpu_used_;
+  if (std::exchange(measuring_, measuring) == measuring) return;
+  second_began_ = now();
+  cpu_before_second_ = ticker_.cpu_used();
+  cpu_used_ = cpu_before_second_ - cpu_used_;
+}
+
+void Carrier::measure_tick(Time woke, Duration late) {
+  lag_.tick(late);
+  latest_tick_ = std::max(latest_tick_, late);
+  if (woke - second_began_ < 1s) return;
+  const Duration used = ticker_.cpu_used();
+  seconds_.push_back({.late = std::exchange(latest_tick_, {}),
+                      .busy = 1.0 * (used - cpu_before_second_) / (woke - second_began_),
+                      .ended = woke - *world_.origin(shard_)});
+  second_began_ = woke;
+  cpu_before_second_ = used;
 }
 
 // Takes one message from each descriptor that has any, which spares the read that would find nothing.

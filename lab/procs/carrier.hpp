@@ -16,6 +16,13 @@ namespace tidemesh::lab::procs {
 // call that can wait. Other threads may only post() to it.
 class Carrier {
  public:
+  // A thread that was late with little to do was kept from its work, by a lock or by the machine's host.
+  struct Second {
+    Duration late{};  // its latest tick
+    double busy = 0;  // its share of a core
+    Duration ended{};
+  };
+
   // `epoch` is the World's Time{} on CLOCK_MONOTONIC. `tick` is asked at every turn.
   Carrier(World& world, uint32_t shard, const std::atomic<Time>& epoch, std::function<Duration()> tick);
 
@@ -33,6 +40,7 @@ class Carrier {
   // From time 0 to the end of the tail.
   const LagMeter& lag() const { return lag_; }
   Duration cpu_used() const { return cpu_used_; }
+  const std::vector<Second>& seconds() const { return seconds_; }
 
  private:
   // A router's descriptors, by Port, and then hostapd's.
@@ -43,6 +51,7 @@ class Carrier {
   };
 
   void set_measuring(bool measuring);
+  void measure_tick(Time woke, Duration late);
   bool read_once();
 
   World& world_;
@@ -56,6 +65,11 @@ class Carrier {
   bool measuring_ = false;
   LagMeter lag_;
   Duration cpu_used_{};
+  std::vector<Second> seconds_;
+  // Of the second that is under way.
+  Time second_began_;
+  Duration cpu_before_second_{};
+  Duration latest_tick_{};
 };
 
 }  // namespace tidemesh::lab::procs

@@ -25,6 +25,8 @@ class Daemon {
   virtual Command prepare(Board& board) = 0;
   // Reports what the running program has said, and tells what to wait for before the next call.
   virtual Wait listen(const Process& process, const Report& report) = 0;
+  // Whether it is still at the heavy work of its start, as far as listen() has heard.
+  virtual bool loading() const { return false; }
   // Nothing if the program has no table of leases. Throws if it does not answer. The events behind
   // the table are then waiting for listen().
   virtual std::optional<TableDump> dump() = 0;

@@ -1,6 +1,7 @@
 #include "procs/system.hpp"
 
 #include <fcntl.h>
+#include <malloc.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -57,11 +58,18 @@ int set_affinity(pid_t thread, const std::vector<int>& cpus) {
   return sched_setaffinity(thread, sizeof set, &set);
 }
 
-void run_before_daemons(const char* name) {
-  const sched_param priority{.sched_priority = 1};
+void run_before_daemons(const char* name, Urgency urgency) {
+  const sched_param priority{.sched_priority = static_cast<int>(urgency)};
   sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &priority);
   prctl(PR_SET_TIMERSLACK, 1);
   prctl(PR_SET_NAME, name);
+}
+
+void keep_heap() {
+  constexpr int kThreadsHeap = 64 << 20;  // glibc's size for one
+  mallopt(M_TOP_PAD, kThreadsHeap);
+  mallopt(M_MMAP_THRESHOLD, kThreadsHeap / 2);
+  mallopt(M_TRIM_THRESHOLD, -1);
 }
 
 Duration cpu_time(clockid_t clock) {

@@ -29,8 +29,12 @@ std::vector<int> allowed_cpus();
 void allow_cpus(const std::vector<int>& cpus);
 // The same for any thread. Gives the system call's result.
 int set_affinity(pid_t thread, const std::vector<int>& cpus);
-// Gives this thread real-time priority if it may: the lag is measured either way.
-void run_before_daemons(const char* name);
+enum class Urgency : uint8_t { chores = 1, frames = 2 };
+// Gives this thread real-time priority if it may: the lag is measured either way. What it starts has none.
+void run_before_daemons(const char* name, Urgency urgency = Urgency::frames);
+// From now on the heap grows in large steps and never shrinks. Each change to the process's memory map stops
+// the threads that touch a new page, and each page given back interrupts every core.
+void keep_heap();
 Duration cpu_time(clockid_t clock);
 
 // Empty if the file is missing.

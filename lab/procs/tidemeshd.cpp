@@ -55,7 +55,7 @@ class Tidemeshd : public Daemon {
 
   Command prepare(Board& /*board*/) override {
     monitor_.reset();
-    ready_ = false;
+    greeted_ = ready_ = false;
     write_file(site_.folder / "key", fmt::format("{:02x}\n", fmt::join(site_.settings.keys.at(0), "")));
     fs::permissions(site_.folder / "key", fs::perms::owner_read);
     write_file(site_.folder / "tidemesh.toml", configuration());
@@ -69,6 +69,8 @@ class Tidemeshd : public Daemon {
     monitor_.reset();
     return {.limit = 20ms};
   }
+
+  bool loading() const override { return !greeted_; }
 
   std::optional<TableDump> dump() override {
     TableDump table{.router = site_.router};
@@ -122,6 +124,7 @@ class Tidemeshd : public Daemon {
     const Time when{std::chrono::round<Duration>(std::chrono::duration<double>(line.at("t").get<double>()))};
     // The daemon may have become ready before the lab connected.
     const bool greeting = line.contains("monitoring");
+    greeted_ |= greeting;
     if (greeting && (ready_ || line.at("ready") != true)) return;
     line.emplace("recalled", false);  // for 0.4.0's daemon, which lacks it
     const Event event = greeting ? Event{.kind = EventKind::ready} : line.get<Event>();
@@ -147,6 +150,7 @@ class Tidemeshd : public Daemon {
   uint32_t sample_;
   uint32_t table_sample_;
   std::optional<Conversation> monitor_;
+  bool greeted_ = false;
   bool ready_ = false;
 };
 

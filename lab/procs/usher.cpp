@@ -30,7 +30,10 @@ void Standing::update(double waited, double usual) {
   nice = -static_cast<int>(std::clamp<double>(excess / kExcessPerNice, 0, kMostFavour));
 }
 
-Usher::Usher() : cpus_(allowed_cpus()), thread_([this](const std::stop_token& stop) { run(stop); }) {}
+Usher::Usher()
+    : cpus_(allowed_cpus()),
+      turns_(cpus_.back() + 1),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void Usher::admit(const Process& process, int cpu) {
   const std::lock_guard lock(mutex_);

@@ -27,6 +27,10 @@ class Usher {
   // Call on a thread that may use every core.
   Usher();
 
+  // The daemons of one core start one at a time. Together they would take longer, since each needs much
+  // memory while the kernel verifies its programs, and keeps the others from the core while they hold kernel
+  // locks.
+  std::unique_lock<std::mutex> wait_for_turn(int cpu) { return std::unique_lock(turns_.at(cpu)); }
   // The process is on `cpu` now. It must leave before it is destroyed.
   void admit(const Process& process, int cpu);
   void leave(const Process& process);
@@ -46,6 +50,7 @@ class Usher {
   CpuUse visit(Seat& seat, double usual) const;
 
   const std::vector<int> cpus_;
+  std::vector<std::mutex> turns_;  // by core
   std::atomic<Duration> usual_wait_{};
   std::mutex mutex_;  // for the seats
   std::map<pid_t, Seat> seats_;

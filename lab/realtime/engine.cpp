@@ -34,7 +34,10 @@ class ProcsEngine : public Engine {
         epoch_(party != nullptr ? party->courier().epoch() : own_epoch_),
         posts_(scenario.routers.size()),
         unfinished_(stretch.routers.size()) {
-    if (!sizing_.pins.empty()) usher_.emplace();
+    if (!sizing_.pins.empty()) {
+      keep_heap();
+      usher_.emplace();
+    }
     const fs::path states = state_root(procs);
     if (!procs.recover.empty()) recovery_.emplace(scenario, procs.recover);
     if (!procs.leases.empty()) lease_file_.emplace(scenario, procs.leases);
@@ -134,6 +137,7 @@ class ProcsEngine : public Engine {
   void move_route(PhoneIndex phone, RouterIndex to);
   void carry(uint32_t shard);
   span::Share take_share();
+  void show_worst_seconds() const;
   void note_crash(RouterIndex router, const std::string& how);
   void fail(const std::exception_ptr& error);
 
@@ -300,7 +304,24 @@ span::Share ProcsEngine::take_share() {
              hungriest.starved_at / 1.0s);
   fmt::print(stderr, "lab: {:.2f} cores, {:.0f} frames a second, lag p99 {:.2f} ms and max {:.1f} ms\n",
              carrying / span, lag.frames() / span.count(), share.lag.p99 / 1.0ms, share.lag.max / 1.0ms);
+  show_worst_seconds();
   return share;
+}
+
+void ProcsEngine::show_worst_seconds() const {
+  Carrier::Second busiest;
+  Carrier::Second latest;
+  for (const Carrier& carrier : carriers_) {
+    for (const Carrier::Second& second : carrier.seconds()) {
+      if (second.busy > busiest.busy) busiest = second;
+      if (second.late > latest.late) latest = second;
+    }
+  }
+  for (const auto& [which, second] : {std::pair("busiest", busiest), std::pair("latest", latest)}) {
+    fmt::print(stderr,
+               "lab's {} thread: {:.0f}% busy, with a tick {:.1f} ms late, in the second up to t={:.1f}\n",
+               which, 100 * second.busy, second.late / 1.0ms, second.ended / 1.0s);
+  }
 }
 
 std::string ProcsEngine::logs() const {
