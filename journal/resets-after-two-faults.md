@@ -37,6 +37,21 @@ When the phone came back the daemon was restarting, so the kernel alone gave the
 
 A phone that leaves with neither sign is still `call-returns-to-a-paused-router`.
 
+## What the explorer found next
+
+With `--exits` and up to 24 routers, 10 seeds of 1,000 failed before those fixes, and 9 after. These were bugs. Each failed on 21 seeds of 21, and now on none.
+
+| Scenario, after `found-` | Cause | Rule |
+|---|---|---|
+| `download-waits-while-its-side-of-a-split-reboots`, and `call-crosses-to-an-empty-disk-after-a-power-cut` from another run | A router that started in a split guessed at absent borders from how many of its disk's routers were missing. A fifth was too few, and it told no neighbour. | The disk names the borders. Each becomes a lost standing, which is flooded like any other. The guess is gone. |
+| `call-outruns-the-news-of-a-split` | A router that could reach no border called an empty set complete, and handed it on as all. The next had not yet heard of the split. | A set that the old router never vouched for is not handed on as all until a call has had time to show itself. |
+| `download-returns-to-where-its-syn-had-waited` | A router that had never had a border kept counting while the phone connected elsewhere. | It counts afresh, as others do. |
+| `download-waits-afresh-after-a-disconnection` | A visit of 2.3 s to the border's side hid between TCP's repeats. | A phone that was disconnected and given up counts afresh. |
+
+Without the disconnection, the last is a limit (`download-is-ended-after-an-unseen-visit-to-its-border`). Had the phone spent those seconds on this side, its connection would have to be ended by 62.5 s. With the visit, it must last until 65.3 s.
+
+Of 2,000 seeds, ten then broke `connection_kept`. Read from their shrunk files, all are stated limits: three quiet flows, three fragments that had not heard of the border, two returns to a stopped daemon, and two walks into a third fragment.
+
 ## A silent border is a limit
 
 In `quiet-call-leaves-a-dead-router-while-its-border-is-paused`, the call has only ever crossed the link between the dead router and the paused one.

@@ -74,8 +74,9 @@ class Life {
   // A fault excuses nothing once the connection has worked again.
   void on_reset(const ConnectionEvent& event) {
     const Duration since = event.t - event.silence - timeline_.reach_limit();
-    // The border's NAT has forgotten it, which may show at any later packet.
-    if (timeline_.lost_power(exit(), opening_->t - kLook, event.t) || long_lost(since, event.t)) {
+    // The border's NAT has forgotten it, which may show at any later packet. Clones share their flows.
+    if (timeline_.lost_power(exit(), opening_->t - kLook, event.t) || long_lost(since, event.t) ||
+        inquiry_.ledger.cloned(event.phone, event.t)) {
       inquiry_.saw("resets_excused");
       inquiry_.saw("connections_ended", event.kind == Kind::ended);
     } else if (event.kind == Kind::ended) {

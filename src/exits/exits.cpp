@@ -56,12 +56,11 @@ bool outdates(const Flow& news, const Flow& known) {
 
 }  // namespace
 
-Exits::Exits(Context& context, mesh::Mesh& mesh, mesh::Borders& borders, const std::set<uint32_t>& seats,
-             Ipv4 outbound)
+Exits::Exits(Context& context, mesh::Mesh& mesh, mesh::Borders& borders, Ipv4 outbound)
     : context_(context),
       mesh_(mesh),
       forwarding_(context.host.forwarding()),
-      outlook_(context, mesh, borders, seats),
+      outlook_(context, borders),
       canvass_(context, mesh, borders, std::bind_front(&Exits::on_let_out, this)),
       herald_(context, mesh, [this](const Orphans& orphans) { on_message(context_.id, orphans); }),
       ledger_(context, mesh),
@@ -89,6 +88,7 @@ void Exits::on_arrived(const Arrival& arrival) {
   // A rival's location that is outbid at once was no roam.
   const bool stayed = arrival.from == Arrival::From::here ||
                       (arrival.after_rival && met && guest.left > context_.now - kCallPause);
+  allow_for_absence(guest);
   if (std::exchange(guest.left, kNever) != kNever) --departed_;
   guest.address = address;
   guest.phone = arrival.phone;
@@ -100,7 +100,7 @@ void Exits::on_arrived(const Arrival& arrival) {
   const bool was_silent = std::ranges::all_of(flows, [](const Flow& flow) { return flow.idle > 2s; });
   for (const Flow& flow : flows) {
     note_exit(flow);
-    if (outlook_.wraps() && was_silent && may_have_worked_elsewhere(flow))
+    if ((outlook_.wraps() || outlook_.stranded()) && was_silent && may_have_worked_elsewhere(flow))
       guest.waits.resume(flow.fingerprint, context_.now);
   }
   if (!stayed || guest.heir) {
@@ -129,6 +129,11 @@ void Exits::on_disconnected(Ipv4 address) {
 void Exits::note_exit(const Flow& flow) {
   if (flow.v4() && (flow.exit || unplaced(flow)) && outlook_.hear_of(flow.exit))
     context_.after(sweeping_, 0s, [this] { sweep(); });
+}
+
+// A phone that was given up, and that no router here has had since, may have been in reach of its exits.
+void Exits::allow_for_absence(Guest& guest) {
+  if (!guest.heir && guest.seems_away && guest.left != kNever) guest.waits = {};
 }
 
 // A pause for which the phone was away tells nothing of its flows.
@@ -177,6 +182,9 @@ void Exits::sweep() {
 
 void Exits::on_moved(Ipv4 address, RouterId new_router, uint32_t version) {
   Guest& guest = guests_.at(address);
+  allow_for_absence(guest);
+  // It has left before its calls could show themselves, so the next router must look for them too.
+  if (!guest.vouched && context_.now < guest.sought + kCallResumes + kCallProven) guest.complete = false;
   guest.heir = {new_router, version};
   if (outlook_.wraps()) hand(guest, new_router);
 }

@@ -30,9 +30,8 @@ class Exits {
  public:
   using Message = std::variant<HandFlows, WantFlows, Orphans>;
 
-  // `seats` are the routers that the disk names. The router's own flows come from `outbound`.
-  Exits(Context& context, mesh::Mesh& mesh, mesh::Borders& borders, const std::set<uint32_t>& seats,
-        Ipv4 outbound);
+  // The router's own flows come from `outbound`.
+  Exits(Context& context, mesh::Mesh& mesh, mesh::Borders& borders, Ipv4 outbound);
 
   void on_arrived(const Arrival& arrival);
   // The access point has let the phone go, but it is still delivered to.
@@ -88,6 +87,7 @@ class Exits {
   void on_borders_changed();
   void on_let_out(ExitId border, const LetOut::Phone& phone);
   void note_exit(const Flow& flow);
+  static void allow_for_absence(Guest& guest);
   void listen_afresh(Guest& guest);
   void allow_for_stall(Guest& guest);
   void sweep();

@@ -17,16 +17,6 @@ constexpr Duration kSynRepeated = 2s;
 
 }  // namespace
 
-void Outlook::meet_routers() {
-  if (unmet_.empty()) return;
-  std::set<uint32_t> reached{context_.id.hardware()};
-  for (const RouterId id : mesh_.known()) {
-    if (mesh_.next_hop(mesh_.find(id).value())) reached.insert(id.hardware());
-  }
-  std::erase_if(unmet_, [&](uint32_t router) { return reached.contains(router); });
-  unmet_.shrink_to_fit();
-}
-
 void Outlook::note_ways_out() {
   const std::optional<ExitId> best = borders_.best(true);
   if (best) last_best_ = best;
@@ -36,7 +26,6 @@ void Outlook::note_ways_out() {
 }
 
 bool Outlook::update() {
-  meet_routers();
   const Time now = context_.now;
   // The kernel does not say when it adds a flow, and with no way out each must begin its wait.
   bool changed = stranded_;
@@ -56,12 +45,10 @@ bool Outlook::update() {
   const Time oldest = known_.size() > 2 * mesh::kMaxBorders ? now : now - mesh::Standings::kKeptOutOfReach;
   std::erase_if(known_, [&](const auto& each) { return each.second.lost <= oldest; });
   const auto lost = [](const auto& each) { return each.second.translates && !each.second.serves[1]; };
-  // A few are nearly always missing, and a district with one border should not wrap for them.
-  const bool cut_off = !unmet_.empty() && 4 * unmet_.size() >= seats_;
   const size_t hearsay =
       std::ranges::count_if(borders_.absent(), [&](ExitId exit) { return !known_.contains(exit); });
   const bool wraps =
-      known_.size() + hearsay > 1 || cut_off || now <= unnamed_until_ || std::ranges::any_of(known_, lost);
+      known_.size() + hearsay > 1 || now <= unnamed_until_ || std::ranges::any_of(known_, lost);
   return std::exchange(wraps_, wraps) != wraps || changed || stranded_;
 }
 
@@ -114,7 +101,7 @@ bool Outlook::keeps(ExitId exit, bool v4) const {
 bool Outlook::divided() const { return binds(true) && (context_.now < merged_until_ || lacks_border()); }
 
 bool Outlook::lacks_border() const {
-  return !unmet_.empty() || !borders_.absent().empty() ||
+  return !borders_.absent().empty() ||
          std::ranges::any_of(known_, [](const auto& each) { return each.second.lost != kNever; });
 }
 

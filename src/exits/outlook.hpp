@@ -7,14 +7,7 @@ namespace tidemesh::exits {
 // What the borders, and those that have been lost, mean for flows.
 class Outlook {
  public:
-  // `seats` are the routers that the disk names.
-  Outlook(const Context& context, const mesh::Mesh& mesh, const mesh::Borders& borders,
-          const std::set<uint32_t>& seats)
-      : context_(context),
-        mesh_(mesh),
-        borders_(borders),
-        seats_(seats.size()),
-        unmet_(seats.begin(), seats.end()) {}
+  Outlook(const Context& context, const mesh::Borders& borders) : context_(context), borders_(borders) {}
 
   // For when the borders change, and every few seconds. True if flows must be judged again.
   bool update();
@@ -48,17 +41,12 @@ class Outlook {
     Time lost = kNever;
   };
 
-  void meet_routers();
   void note_ways_out();
   bool lacks_border() const;
 
   const Context& context_;
-  const mesh::Mesh& mesh_;
   const mesh::Borders& borders_;
   std::map<ExitId, Known> known_;  // at most twice mesh::kMaxBorders
-  const size_t seats_;
-  // Those that have not been in reach since this daemon started. Any of them may be a border.
-  std::vector<uint32_t> unmet_;
   Time merged_until_ = Time::min();
   Time unnamed_until_ = Time::min();
   std::optional<ExitId> last_best_;  // for IPv4

@@ -31,6 +31,8 @@ constexpr Ipv4 kSizeEntry{1};
 constexpr Ipv4 kAbsenceEntry{2};
 // And one with this, the table's clock and those of its eras.
 constexpr Ipv4 kClocksEntry{3};
+// And one with this, a border and its hours out of reach. With nothing more, it begins their list afresh.
+constexpr Ipv4 kBorderEntry{5};
 // By their numbers in the file. Older files have 2 for a release, which still ends its lease.
 constexpr std::array kStates{Claim::State::tentative, Claim::State::firm,    Claim::State::revoked,
                              Claim::State::declined,  Claim::State::revoked, Claim::State::lent};
@@ -116,6 +118,10 @@ void Store::load(Bytes file) {
       if (routers_.contains(hardware)) absences_[hardware] = 1h * in.u8();
       continue;
     }
+    if (record.address == kBorderEntry) {
+      read_border(in);
+      continue;
+    }
     record.generation = in.u32();
     record.renewed = in.u32();
     record.phone = {in.array<6>()};
@@ -189,6 +195,16 @@ void Store::encode_ring(Writer& file) const {
   }
   for (const auto& [hardware, hours] : absences_)
     store::write_entry(file, Writer().u32(kAbsenceEntry.value).number(hardware, 3).u8(hours.count()).bytes());
+  if (!borders_.empty()) store::write_entry(file, Writer().u32(kBorderEntry.value).bytes());
+  for (const auto& [hardware, hours] : borders_)
+    store::write_entry(file, Writer().u32(kBorderEntry.value).number(hardware, 3).u8(hours.count()).bytes());
+}
+
+void Store::read_border(Reader& in) {
+  if (in.empty()) return borders_.clear();
+  const uint32_t hardware = in.number(3);
+  const uint8_t hours = in.u8();
+  if (in.ok() && borders_.size() < ownership::Ring::kMaxSeats) borders_[hardware] = 1h * hours;
 }
 
 // Time that passes after this entry is not counted, which only leaves those clocks further behind.
@@ -347,6 +363,12 @@ void Store::set_ring(std::span<const uint32_t> routers, uint32_t agreed_size,
   routers_ = std::move(now);
   must_replace_ = ring_unwritten_ = true;
   write_within(0s);
+}
+
+void Store::set_borders(const ownership::Ring::Absences& borders) {
+  if (std::exchange(borders_, borders) == borders) return;
+  ring_unwritten_ = true;
+  write_within(kSoon);
 }
 
 void Store::note_time() {

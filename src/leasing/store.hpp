@@ -48,6 +48,8 @@ class Store {
   const table::SavedClocks& clocks() const { return clocks_; }
   const std::set<uint32_t>& routers() const { return routers_; }
   const ownership::Ring::Absences& absences() const { return absences_; }
+  // Every border that is known, with the hours for which it has been out of reach.
+  const ownership::Ring::Absences& borders() const { return borders_; }
   // The size of the pool when the ring was last the same on every router; 0 if it never was. Older
   // files have none.
   std::optional<uint32_t> agreed_size() const { return agreed_size_; }
@@ -73,6 +75,7 @@ class Store {
   void forget_loan(Claim loan);
   void set_ring(std::span<const uint32_t> routers, uint32_t agreed_size,
                 ownership::Ring::Absences absences = {});
+  void set_borders(const ownership::Ring::Absences& borders);
 
   // The file's clocks move only with a write, and a lease that ran out since the last would run again after a
   // power cut. So it is written about once a minute, for as long as any disk may have a lease.
@@ -97,6 +100,7 @@ class Store {
   void encode(Writer& file, const Claim& record) const;
   void encode_clocks(Writer& file) const;
   void read_clocks(Reader& in);
+  void read_border(Reader& in);
   void write_within(Duration delay);
   void write_time_when_idle();
   void write_lazily(const Claim& record);
@@ -115,6 +119,7 @@ class Store {
   std::map<Claim::Name, Claim> kept_;   // at most kMaxKept
   std::set<uint32_t> routers_;          // at most Ring::kMaxSeats
   ownership::Ring::Absences absences_;  // as many
+  ownership::Ring::Absences borders_;   // as many
   std::optional<uint32_t> agreed_size_;
   table::SavedClocks clocks_;
   std::vector<Claim> recalled_;

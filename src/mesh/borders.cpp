@@ -34,9 +34,10 @@ std::vector<Borders::Entry> Borders::list(Duration lost_for_at_most) const {
       entries.pop_back();
     }
     latest = recency;
-    entries.push_back({id.hardware(), known.standing.upstream, known.standing.preference,
-                       known.lost ? std::nullopt : mesh_.find(id), known.standing.translates,
-                       known.standing.networks});
+    entries.push_back(
+        {id.hardware(), known.standing.upstream, known.standing.preference,
+         known.lost ? std::nullopt : mesh_.find(id), known.standing.translates, known.standing.networks,
+         std::chrono::floor<std::chrono::hours>(context_.now - known.lost.value_or(context_.now))});
   }
   return entries;
 }
@@ -74,11 +75,14 @@ void Borders::poll() {
   }
   if (!standings_.take_change() && !due) return;
   std::vector<ExitId> absent;
+  std::map<ExitId, std::chrono::hours> hours_lost;
   for (const Entry& entry : list(Standings::kKeptOutOfReach)) {
     if (!entry.anchor) absent.push_back(entry.exit);
+    hours_lost[entry.exit] = entry.lost_for;
   }
   std::vector<Entry> entries = list(kListedOutOfReach);
-  const bool changed = entries != entries_ || absent != absent_;
+  const bool changed = entries != entries_ || absent != absent_ || hours_lost != hours_lost_;
+  hours_lost_ = std::move(hours_lost);
   entries_ = std::move(entries);
   absent_ = std::move(absent);
   if (due) {

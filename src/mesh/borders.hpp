@@ -16,6 +16,7 @@ class Borders {
     std::optional<Anchor> anchor;  // while it is in reach; kSelf if it is this router
     bool translates = false;
     std::vector<Prefix> networks;
+    std::chrono::hours lost_for{};
     auto rank(bool v4) const { return std::tuple(upstream.of(v4), !upstream.silent(v4), preference); }
     bool operator==(const Entry&) const = default;
   };
@@ -34,6 +35,8 @@ class Borders {
   const Entry* find(ExitId exit) const;
   // All that are out of reach, and that any router here has reached in the last day.
   const std::vector<ExitId>& absent() const { return absent_; }
+  // Those and the rest, for the disk.
+  const std::map<ExitId, std::chrono::hours>& hours_lost() const { return hours_lost_; }
   // Called from poll() when any answer above has changed.
   void watch(std::function<void()> on_change) { watchers_.push_back(std::move(on_change)); }
 
@@ -54,6 +57,7 @@ class Borders {
   Standings& standings_;
   std::vector<Entry> entries_;
   std::vector<ExitId> absent_;
+  std::map<ExitId, std::chrono::hours> hours_lost_;
   std::array<std::optional<ExitId>, 2> best_;  // IPv6, then IPv4
   std::vector<std::function<void()>> watchers_;
   Time review_at_;

@@ -27,6 +27,16 @@ void Standings::publish(Upstreams upstream, uint8_t preference, const std::vecto
     take({{context_.id, last.serial + 1, upstream, preference, translates, networks}}, std::nullopt);
 }
 
+// The disk has only whole hours.
+void Standings::recall(uint32_t hardware, std::chrono::hours lost_for) {
+  take({{RouterId::first_of(hardware)}, static_cast<uint32_t>((lost_for + 30min) / 1s)}, std::nullopt);
+}
+
+bool Standings::knows_of(uint32_t hardware) const {
+  const auto run = known_.lower_bound(RouterId::first_of(hardware));
+  return run != known_.end() && run->first.hardware() == hardware;
+}
+
 bool Standings::reaches(RouterId id) const {
   const std::optional<Anchor> anchor = mesh_.find(id);
   return anchor && (*anchor == kSelf || mesh_.next_hop(*anchor));
@@ -64,6 +74,9 @@ void Standings::forget_the_long_lost() {
 
 void Standings::take(const Word& word, std::optional<NeighbourId> from) {
   const Standing& standing = word.standing;
+  const RouterId recalled = RouterId::first_of(standing.id.hardware());
+  if (standing.serial == 0 && knows_of(standing.id.hardware())) return;
+  if (standing.id != recalled && known_.contains(recalled)) forget(recalled);
   const auto old = known_.find(standing.id);
   if (old == known_.end()) {
     if (!make_room(standing.id)) return context_.count("mesh.standings_full");

@@ -14,7 +14,7 @@ struct Standing {
   static constexpr size_t kMostNetworks = 32;
 
   RouterId id;
-  uint32_t serial = 0;  // rises with each change
+  uint32_t serial = 0;  // rises with each change; 0 if a disk has named the border, and no more is known
   Upstreams upstream;
   uint8_t preference = 0;
   bool translates = false;
@@ -57,6 +57,8 @@ class Standings {
   Standings(Context& context, Mesh& mesh) : context_(context), mesh_(mesh) {}
 
   void publish(Upstreams upstream, uint8_t preference, const std::vector<Prefix>& networks = {});
+  // A border that the disk names counts as out of reach until any run of it is heard of.
+  void recall(uint32_t hardware, std::chrono::hours lost_for);
   const auto& known() const { return known_; }
   // Whether a standing, or the next hop toward its router, has changed since the last call.
   bool take_change() { return std::exchange(changed_, false); }
@@ -79,6 +81,7 @@ class Standings {
   };
 
   bool reaches(RouterId id) const;
+  bool knows_of(uint32_t hardware) const;
   bool make_room(RouterId id);
   void forget(RouterId id);
   void take(const Word& word, std::optional<NeighbourId> from);
