@@ -125,7 +125,10 @@ void Caretaker::wait_for_work() {
   // The dumps load the machine, so what a daemon says after the end is not of the scenario's making.
   const Daemon::Wait wait =
       process_ && !finished_ ? daemon_->listen(*process_, listener_.report) : Daemon::Wait{};
-  if (turn_to_start_ && !daemon_->loading()) turn_to_start_ = {};
+  if (usher_ != nullptr && process_ && !daemon_->loading() && !std::exchange(loaded_, true)) {
+    turn_to_start_ = {};
+    process_->favour_helpers();
+  }
   const int16_t serves = flash_.hung() ? 0 : POLLIN;
   std::array<pollfd, 3> fds{{{doorbell_.get(), POLLIN}, {syncs_.get(), serves}, {wait.fd, POLLIN}}};
   poll(fds.data(), fds.size(),
@@ -228,6 +231,7 @@ void Caretaker::kill() {
 void Caretaker::reap() {
   if (process_ && usher_ != nullptr) usher_->leave(*process_);
   process_.reset();
+  loaded_ = false;
   turn_to_start_ = {};
 }
 

@@ -90,6 +90,7 @@ class Caretaker {
   std::unique_lock<std::mutex> turn_to_start_;
   Fd syncs_;
   std::optional<Counter> instructions_;
+  bool loaded_ = false;
   bool paused_ = false;
   bool restarting_ = false;  // the process has had SIGTERM
   Time start_at_ = kNever;

@@ -131,6 +131,14 @@ void Process::allow_cpus(const std::vector<int>& cpus) const { set_affinity(pid_
 
 void Process::set_nice(int nice) const { setpriority(PRIO_PROCESS, pid_, nice); }
 
+void Process::favour_helpers() const {
+  std::error_code gone;
+  for (const auto& task : fs::directory_iterator(fmt::format("/proc/{}/task", pid_), gone)) {
+    const pid_t thread = std::stoi(task.path().filename());
+    if (thread != pid_) setpriority(PRIO_PROCESS, thread, PRIO_MIN);
+  }
+}
+
 CpuUse Process::cpu_use() const {
   CpuUse use = waits();
   if (clockid_t clock{}; clock_getcpuclockid(pid_, &clock) == 0) use.running = cpu_time(clock);

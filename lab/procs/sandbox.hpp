@@ -49,6 +49,9 @@ class Process {
   // These two are for its main thread, and do nothing if the kernel refuses.
   void allow_cpus(const std::vector<int>& cpus) const;
   void set_nice(int nice) const;
+  // Gives its other threads the greatest weight. They do little, but take the routing lock that all
+  // namespaces share. While one waits for a core with that lock, no router can change a route.
+  void favour_helpers() const;
 
   CpuUse cpu_use() const;
   // The same without `running`, and cheap enough to ask often.
