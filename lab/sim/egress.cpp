@@ -1,7 +1,6 @@
 #include "sim/egress.hpp"
 
 #include "core/settings.hpp"
-#include "tcp/segment.hpp"
 
 namespace tidemesh::lab {
 namespace {
@@ -10,11 +9,11 @@ constexpr uint32_t kWrapped = 0x80U << 24;
 constexpr uint32_t kGuess = 0x08U << 24;
 constexpr size_t kQuoted = 28;  // the IP header, and 8 bytes more
 
+}  // namespace
+
 std::optional<tcp::Segment> segment_of(const Packet& packet) {
   return packet.protocol == Protocol::tcp ? tcp::decode(packet.payload) : std::nullopt;
 }
-
-}  // namespace
 
 uint32_t fingerprint_of(const Packet& packet) {
   const uint32_t peer =

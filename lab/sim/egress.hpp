@@ -1,11 +1,13 @@
 #pragma once
 
 #include "linux/bpf/flows.hpp"
+#include "tcp/segment.hpp"
 #include "world/wire.hpp"
 
 // What the BPF programs read from a phone's packet for the internet, and write into it.
 namespace tidemesh::lab {
 
+std::optional<tcp::Segment> segment_of(const Packet& packet);
 uint32_t fingerprint_of(const Packet& packet);
 bpf::Role role_of(const Packet& packet);
 

@@ -171,6 +171,7 @@ void Kernel::flush() {
   old_.reset();
   preserved_ = {};
   outlets_.clear();
+  slowing_ = {};
   std::ranges::fill(hosts_, kUntouched);
   watched_.clear();
   phones_.clear();

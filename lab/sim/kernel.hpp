@@ -11,6 +11,7 @@
 #include "linux/bpf/flow_store.hpp"
 #include "linux/bpf/watch.hpp"
 #include "sim/shaper.hpp"
+#include "sim/slowing.hpp"
 #include "world/engine.hpp"
 #include "world/tracer.hpp"
 #include "world/wire.hpp"
@@ -76,6 +77,7 @@ class Kernel : public bpf::FlowStore {
   bpf::Fate classify(Time now, Mac neighbour, const Packet& packet, size_t bytes);
   // One for each neighbour. Unlike the tables, they pass from one daemon to the next.
   boost::container::flat_map<Mac, Shaper>& shapers() { return shapers_; }
+  Slowing& slowing() { return old_ ? old_->slowing_ : slowing_; }
   bpf::Watch& watch(Mac neighbour) { return watches_[neighbour]; }
 
   // The addresses in the watch's sample that have ever had a host route here.
@@ -118,6 +120,7 @@ class Kernel : public bpf::FlowStore {
   boost::container::flat_map<Mac, Shaper> shapers_;
   boost::container::flat_map<Mac, bpf::Watch> watches_;
   bpf::Usage usage_{};
+  Slowing slowing_;
   Preserved preserved_;
   std::shared_ptr<Kernel> old_;  // while it is the one that forwards
 };

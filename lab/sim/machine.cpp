@@ -326,6 +326,7 @@ void Machine::forward(Port port, const Packet& packet, Bytes frame) {
   Buffer copy(frame.begin(), frame.end());
   set_ttl(copy, packet.v6, entering && packet.ttl >= kLeastRaisedTtl ? 255 : packet.ttl - 1);
   readdress(copy, exit->to, exit->port == Port::access ? kGatewayMac : radio_mac(index_));
+  slow(port, exit->port, packet, copy);
   if (exit->port == Port::radio) return enqueue(exit->to, packet, std::move(copy));
   if (exit->port == Port::wire) return leave_district(packet, copy);
   if (daemon_ && !paused_) {
@@ -333,6 +334,18 @@ void Machine::forward(Port port, const Packet& packet, Bytes frame) {
                 kernel_.in_pool(packet.v6, packet.destination, packet.destination6).value(), copy);
   }
   world_.transmit(now_, index_, exit->port, copy);
+}
+
+void Machine::slow(Port in, Port out, const Packet& packet, Buffer& frame) {
+  if (packet.protocol != Protocol::tcp) return;
+  Slowing& slowing = kernel_.slowing();
+  if (const auto sender = kernel_.in_pool(packet.v6, packet.source, packet.source6)) {
+    if (in == Port::access) slowing.on_from_phone(*sender, packet, frame);
+    if (out == Port::wire) slowing.on_to_internet(now_, *sender, packet, frame);
+  } else if (const auto receiver = kernel_.in_pool(packet.v6, packet.destination, packet.destination6)) {
+    if (in == Port::wire) slowing.on_from_internet(now_, *receiver, packet);
+    if (out == Port::access) slowing.on_to_phone(*receiver, packet, frame);
+  }
 }
 
 void Machine::watch_sent(Mac neighbour) {
@@ -369,6 +382,8 @@ void Machine::expect_replay(Ipv4 address) {
 
 void Machine::enqueue(Mac neighbour, const Packet& packet, Buffer frame) {
   const bpf::Fate fate = kernel_.classify(now_, neighbour, packet, frame.size());
+  if (fate.backlogged && !kernel_.in_pool(packet.v6, packet.source, packet.source6))
+    Slowing::flag(packet, frame);
   if (fate.marked) mark_congestion(frame, packet.v6);
   kernel_.shapers()[neighbour].push(fate, std::move(frame));
   dequeue();

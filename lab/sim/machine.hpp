@@ -72,6 +72,7 @@ class Machine : Host {
   void take_from_phone(Ipv4 sender, const Packet& packet, Bytes frame);
   void leave_district(const Packet& packet, Bytes frame);
   void forward(Port port, const Packet& packet, Bytes frame);
+  void slow(Port in, Port out, const Packet& packet, Buffer& frame);
   void enqueue(Mac neighbour, const Packet& packet, Buffer frame);
   void dequeue();
 

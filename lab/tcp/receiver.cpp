@@ -49,7 +49,8 @@ Segment Receiver::acknowledge(Time now) {
           .congestion_echo = congested,
           .stamp = stamp_of(now),
           .echo = echo,
-          .sack = std::move(blocks)};
+          .sack = std::move(blocks),
+          .window = std::min(kFirstWindow + 2 * next, kWindow)};
 }
 
 }  // namespace tidemesh::lab::tcp

@@ -6,11 +6,12 @@
 #include "base/bytes.hpp"
 #include "base/time.hpp"
 
-// The TCP of a modelled download. Every data segment is full, so sequence numbers count segments. Frames have
-// their true sizes, and a border's connection tracking takes the numbers for those of overlapping repeats.
+// The TCP of a modelled download. Every data segment is full, so its ends count in segments. On the wire they
+// are bytes.
 namespace tidemesh::lab::tcp {
 
-// The phone's receive window. With a round trip of 30 ms it allows 200 Mbit/s.
+// The phone's receive window at first, and at its largest. With a round trip of 30 ms it allows 200 Mbit/s.
+inline constexpr uint32_t kFirstWindow = 45;
 inline constexpr uint32_t kWindow = 512;
 inline constexpr size_t kMostBlocks = 3;
 
@@ -45,9 +46,15 @@ struct Segment {
   uint32_t stamp = 0;
   uint32_t echo = 0;
   std::vector<Block> sack;  // RFC 2018. The first may report a duplicate (RFC 2883).
+  uint32_t window = kFirstWindow;
+  uint8_t fins = 0;  // that came before it: the peer's, and then its own. Each takes one byte's number.
 };
 
 inline uint32_t stamp_of(Time now) { return (now - Time{}) / 1ms; }
+
+Segment in_bytes(Segment segment, bool v6);
+// Bytes' numbers wrap, so it needs segments' numbers that are near its `seq` and its `ack`.
+Segment in_segments(Segment segment, bool v6, uint32_t near_seq, uint32_t near_ack);
 
 // The header and `payload` zeros, with no checksum yet.
 Buffer encode(const Segment& segment, size_t payload);

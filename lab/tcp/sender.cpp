@@ -40,6 +40,7 @@ Duration Sender::timeout() const {
 void Sender::on_ack(Time now, const Segment& ack) {
   if (ack.ack > next()) return;
   const bool advanced = ack.ack > unacknowledged_;
+  edge_ = std::max(advanced ? 0 : edge_, ack.ack + ack.window);
   const uint32_t delivered = take_deliveries(now, ack);
   if (unacknowledged_ > round_end_) std::tie(round_, round_end_) = std::pair(round_ + 1, next());
   if (mistaken(ack, advanced)) {
@@ -58,7 +59,7 @@ void Sender::on_ack(Time now, const Segment& ack) {
   const bool more_lost = find_losses(now);
   if (state_ == State::recovery || state_ == State::reducing) {
     reduce(delivered, advanced && !more_lost);
-  } else if (advanced || (reordering_seen_ && delivered > 0)) {
+  } else if (!held_ && (advanced || (reordering_seen_ && delivered > 0))) {
     cubic_.grow(now, delivered, least_rtt_);
   }
   if (!advanced) return;
@@ -190,12 +191,14 @@ std::vector<Segment> Sender::poll(Time now) {
   if (probe_at_ <= now) {
     probe_at_ = kNever;
     timeout_at_ = now + timeout();
-    out.push_back(send(now, sent_.size() < kWindow ? next() : next() - 1));
+    out.push_back(send(now, has_room() ? next() : next() - 1));
   }
   if (timeout_at_ <= now) on_timeout(now);
+  held_ = false;
   for (uint32_t flight = in_flight(); flight + 1 <= cubic_.window; ++flight) {
     const auto lost = std::ranges::find(sent_, true, &Sent::lost);
-    if (lost == sent_.end() && sent_.size() == kWindow) break;
+    held_ = lost == sent_.end() && !has_room();
+    if (held_) break;
     out.push_back(send(now, unacknowledged_ + (lost - sent_.begin())));
     arm_probe(now);
   }

@@ -22,12 +22,12 @@ class Sender {
 
   // For travel. The binding names every member, so a new one cannot be forgotten.
   static void carry(auto& pack, auto& sender) {
-    auto& [unacknowledged, sent, cubic, state, tell_reduced, round, round_end, smoothed_rtt, deviation,
-           least_rtt, backoffs, timeout_at, probe_at, reorder_at, rack, rack_rtt, highest_delivered,
-           reordering_seen, reorder_steps, widened_in_round, repairs_until_narrow, recovery_point,
-           window_at_loss, prr_delivered, prr_out, first_repeat, needed_repeats] = sender;
-    pack(unacknowledged, sent, cubic, state, tell_reduced, round, round_end, smoothed_rtt, deviation,
-         least_rtt, backoffs, timeout_at, probe_at, reorder_at, rack, rack_rtt, highest_delivered,
+    auto& [unacknowledged, edge, held, sent, cubic, state, tell_reduced, round, round_end, smoothed_rtt,
+           deviation, least_rtt, backoffs, timeout_at, probe_at, reorder_at, rack, rack_rtt,
+           highest_delivered, reordering_seen, reorder_steps, widened_in_round, repairs_until_narrow,
+           recovery_point, window_at_loss, prr_delivered, prr_out, first_repeat, needed_repeats] = sender;
+    pack(unacknowledged, edge, held, sent, cubic, state, tell_reduced, round, round_end, smoothed_rtt,
+         deviation, least_rtt, backoffs, timeout_at, probe_at, reorder_at, rack, rack_rtt, highest_delivered,
          reordering_seen, reorder_steps, widened_in_round, repairs_until_narrow, recovery_point,
          window_at_loss, prr_delivered, prr_out, first_repeat, needed_repeats);
   }
@@ -42,6 +42,7 @@ class Sender {
   };
 
   uint32_t in_flight() const;
+  bool has_room() const { return sent_.size() < kWindow && next() < edge_; }
   Duration timeout() const;
   uint32_t take_deliveries(Time now, const Segment& ack);
   void advance_rack(Time now, uint32_t seq, const Sent& sent);
@@ -55,7 +56,9 @@ class Sender {
   void arm_probe(Time now);
 
   uint32_t unacknowledged_ = 0;
-  std::deque<Sent> sent_;  // from there on, and kWindow at most
+  uint32_t edge_ = kFirstWindow;  // of the receiver's window
+  bool held_ = false;             // by that, and so the congestion window does not grow
+  std::deque<Sent> sent_;         // from there on, and kWindow at most
   Cubic cubic_;
   State state_ = State::open;
   bool tell_reduced_ = false;

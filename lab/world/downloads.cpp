@@ -38,12 +38,14 @@ Socket* Downloads::socket(const Task& task) const {
 }
 
 bool Downloads::on_packet(const Packet& packet) {
-  const auto segment = tcp::decode(packet.payload);
+  auto segment = tcp::decode(packet.payload);
   if (!segment) return false;
   const auto task = std::ranges::find(tasks_, download_at(plan_, segment->source_port), &Task::download);
   if (task == tasks_.end() || segment->destination_port != task->connection.port) return false;
+  segment =
+      tcp::in_segments(*segment, packet.v6, task->receiver.next, task->sender ? task->sender->next() : 0);
   if (now() >= task->until) {
-    if (segment->fin) send(*task, {.seq = segment->ack, .ack = segment->seq + 1});
+    if (segment->fin) send(*task, {.seq = segment->ack, .ack = segment->seq, .fins = 2});
     if (segment->fin || segment->reset) tasks_.erase(task);
     return false;
   }
@@ -152,7 +154,7 @@ Time Downloads::next_due() const {
 void Downloads::send(const Task& task, tcp::Segment segment, size_t payload) {
   segment.source_port = task.connection.port;
   segment.destination_port = task.connection.host_port;
-  put(task, tcp::encode(segment, payload));
+  put(task, tcp::encode(tcp::in_bytes(segment, plan_.over_ipv6(task.download)), payload));
 }
 
 // RFC 3168: only data may be marked.

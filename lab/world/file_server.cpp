@@ -32,7 +32,7 @@ void FileServer::on(const letters::ToServer& letter) {
   const auto packet = parse_packet(letter.frame);
   const uint32_t download = packet ? download_of(site_.shard().plan(), *packet) : kNone;
   if (!packet || download == kNone) return;
-  const auto segment = tcp::decode(packet->payload);
+  auto segment = tcp::decode(packet->payload);
   if (!segment) return;
   Transfer& transfer = transfers_[download];
   // A border's NAT keeps the phone's port, since no other phone talks to this one of the host's.
@@ -40,6 +40,7 @@ void FileServer::on(const letters::ToServer& letter) {
     transfer = {.port = segment->source_port,
                 .translated = {segment->source_port, segment->destination_port}};
   if (segment->source_port != transfer.port || (segment->syn && transfer.state != State::connecting)) return;
+  segment = tcp::in_segments(*segment, packet->v6, transfer.receiver.next, transfer.sender.next());
   transfer.uplink = letter.uplink;
   const bool upload = site_.shard().plan().is_upload(download);
   transfer.header = {.from = kInternetMac,
@@ -94,10 +95,12 @@ void FileServer::answer(uint32_t download, const tcp::Segment& segment) {
     reply.syn = true;
   } else if (segment.fin) {
     reply.fin = true;
+    reply.ack = segment.seq;
+    reply.fins = 1;
   } else if (segment.seq != tcp::kBeforeFirst) {
     return transfer.sender.on_ack(site_.shard().now(), segment);
   }
-  send(transfer, tcp::encode(reply, 0));
+  send(transfer, tcp::encode(tcp::in_bytes(reply, transfer.header.v6), 0));
 }
 
 bool FileServer::through_nat(const Transfer& transfer) const {
@@ -146,7 +149,8 @@ std::vector<Buffer> FileServer::modelled_segments(uint32_t download) {
   for (tcp::Segment& segment : due) {
     segment.source_port = kFirstDownloadPort + download;
     segment.destination_port = transfer.port;
-    segments.push_back(tcp::encode(segment, upload ? 0 : tcp::segment_bytes(transfer.header.v6)));
+    segments.push_back(tcp::encode(tcp::in_bytes(segment, transfer.header.v6),
+                                   upload ? 0 : tcp::segment_bytes(transfer.header.v6)));
   }
   return segments;
 }

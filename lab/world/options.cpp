@@ -66,8 +66,8 @@ void add_run_options(CLI::App& command, RunOptions& options) {
       .add_option("--reroute-probes", options.reroute_probes,
                   "Series across each link or router that fails (20; none with under 100 routers)")
       ->check(CLI::Range(0, 1000));
-  // Halves a download's median stall at a roam, from 161 to 76 ms. Off because a district cannot choose it
-  // for its phones; turn it on to see those that use it (journal/replay.md).
+  // Turns into marks the few drops that windows leave. Off because a district cannot choose it for its
+  // phones; turn it on to see those that use it (journal/slowing-without-loss.md).
   command.add_flag("--ecn", options.ecn, "Downloads use explicit congestion notification");
   add_trace_options(command, options);
 }

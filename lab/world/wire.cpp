@@ -77,6 +77,13 @@ void readdress(Buffer& frame, Mac to, Mac from) {
 
 void set_ttl(Buffer& frame, bool v6, uint8_t ttl) { frame[kEthernetHeader + (v6 ? 7 : 8)] = ttl; }
 
+void set_dscp(Buffer& frame, bool v6, uint8_t dscp) {
+  const int shift = v6 ? 6 : 2;
+  const uint16_t start = Reader(Bytes(frame).subspan(kEthernetHeader)).u16();
+  std::ranges::copy(Writer().u16((start & ~(0x3f << shift)) | dscp << shift).bytes(),
+                    &frame.at(kEthernetHeader));
+}
+
 void mark_congestion(Buffer& frame, bool v6) {
   frame[kEthernetHeader + 1] |= kCongestionMark << (v6 ? 4 : 0);
 }

@@ -55,8 +55,9 @@ struct Arp {
 // The frame must hold a whole Ethernet header.
 Mac destination_of(Bytes frame);
 void readdress(Buffer& frame, Mac to, Mac from);
-// These two leave the IPv4 header's checksum stale. Nothing in the simulator reads it.
+// These three leave the IPv4 header's checksum stale. Nothing in the simulator reads it.
 void set_ttl(Buffer& frame, bool v6, uint8_t ttl);
+void set_dscp(Buffer& frame, bool v6, uint8_t dscp);
 void mark_congestion(Buffer& frame, bool v6);
 
 // The same packet with that in place of Packet::wrapping. It is empty, or 4 bytes short of a multiple of 8.

@@ -42,6 +42,8 @@ constexpr double kMostToll = 207;
 constexpr double kTollRise = 60;
 constexpr double kTollFall = 1;
 constexpr int kTollStep = 16;
+// A few downloads wait less than this, and moving their routes costs them more than it gains.
+constexpr Duration kTolledWait = 300ms;
 constexpr double kCatchingUp = 0.1;
 
 uint32_t stamp_of(Time time) { return time.time_since_epoch() / 1us; }
@@ -125,7 +127,8 @@ void Pacer::look(NeighbourId neighbour, Pace& pace) {
   follow(pace.control, pace.control_seen, links_.spent(neighbour));
   follow(pace.bulk, pace.bulk_seen, links_.spent_on_bulk(neighbour));
   // A catch-up soon ends, and must not move routes.
-  const bool overloaded = traffic.dropped - before.dropped > passed / 20 && pace.bulk < kCatchingUp;
+  const bool slow = 10ms * (traffic.waited - before.waited) > kTolledWait * passed;
+  const bool overloaded = (slow || traffic.dropped - before.dropped > passed / 20) && pace.bulk < kCatchingUp;
   pace.toll = std::clamp(pace.toll + seconds * (overloaded ? kTollRise : -kTollFall), 0.0, kMostToll);
   speaker_.set_toll(neighbour, 2 * toll(neighbour));  // Babel's costs are twice the mesh's
   context_.count("mesh.paced_bytes_dropped", traffic.dropped - before.dropped);

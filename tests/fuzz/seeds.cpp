@@ -131,6 +131,8 @@ int main(int argc, char** argv) try {
       tidemesh::encode(tidemesh::admin::Spreader::Offer{std::chrono::milliseconds(1)});
   save(folder / "update", {tidemesh::Writer().u8(offer.size()).put(offer).take()});
   save(folder / "uplink_echo", {tidemesh::admin::encode(tidemesh::admin::UplinkPing{})});
+  const tidemesh::Buffer options{8, 2, 4, 5, 148, 1, 3, 3, 7};
+  save(folder / "window", {tidemesh::Writer().put(options).u32(0).put(options).zeros(900).take()});
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
   return 1;

@@ -1,12 +1,16 @@
 """Phones' traffic is held to what a link can carry, by the real kernel."""
 
 import json
+import re
 import signal
 import socket
 import time
 from typing import Any
 
+import pytest
+
 from rig import Network, Phone, Router, Transfer, wait_for
+from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
 
 CALL = 80  # datagrams
 ECN_CAPABLE = 2
@@ -109,6 +113,31 @@ def test_a_flow_that_takes_marks_of_congestion_gets_them(net: Network) -> None:
         for _ in range(24):
             bulk.sendto(bytes(1400), (far.address, 5000))
         assert any(marked() for _ in range(1000))
+
+
+@pytest.mark.parametrize("address", [SERVER, SERVER6], ids=["ipv4", "ipv6"])
+def test_a_border_lowers_a_downloads_window_and_its_restart_opens_it(net: Network, address: str) -> None:
+    server = add_internet(net)
+    spare = add_border(net, server, "spare", 3, ipv6=POOL6)  # so that acknowledgements are wrapped
+    border = add_border(net, server, ipv6=POOL6, link_kbps=100_000)
+    relay, lamp = net.router("relay", ipv6=POOL6), net.router("lamp", ipv6=POOL6)
+    net.link(spare, border)
+    net.link(border, relay)
+    net.radio(relay, lamp)
+    net.air.run("tc qdisc add dev ch-lamp root tbf rate 2000kbit burst 4k latency 200ms")
+    net.start(spare, border, relay, lamp)
+    phone = net.phone("phone", lamp)
+    phone.lease()
+    phone.address6()
+    phone.wait_to_ping(address)
+    with Transfer(server, address, phone) as download:
+        wait_for("a small window", lambda: 4000 < download.senders_window() < 20_000, timeout=60)
+        download.wait_for_progress("its window fell")
+        assert not re.findall(r"Ip6?InHdrErrors|IpExtInCsumErrors", border.run("nstat -as"))
+        assert "TcpInCsumErrors" not in server.run("nstat -as")
+        border.kill()
+        border.start()
+        wait_for("the phone's own window", lambda: download.senders_window() > 50_000, timeout=60)
 
 
 def test_clean_removes_the_queues_but_not_an_operators_own(net: Network) -> None:

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "linux/bpf/border.hpp"
+#include "linux/bpf/slowing.hpp"
 #include "linux/bpf/steering.hpp"
 #include "linux/bpf/wrapping.hpp"
 
@@ -12,10 +13,16 @@ constexpr __u8 kMeshTtl = 254;
 
 // A radio ranks packets by their DSCP, but sends the mesh's multicasts as best effort. So no packet from or
 // to a phone may rank above that. Those that ask for less keep their mark: RFC 8622's lower effort, and CS1.
-INLINE void limit_to_best_effort(__sk_buff* frame, const Packet& packet, __u32 offset) {
-  frame->priority = 0;
+INLINE __u8 allowed_dscp(const Packet& packet) {
   const __u8 dscp = packet.dscp();
-  if (dscp > 1 && dscp != 8) packet.clear_dscp(frame, offset);
+  return dscp == 1 || dscp == 8 ? dscp : 0;
+}
+
+INLINE void prepare_for_phone(__sk_buff* frame, const Packet& packet) {
+  frame->priority = 0;
+  if (allowed_dscp(packet) == packet.dscp()) return;
+  note_backlog(frame, packet);
+  packet.set_dscp(frame, ETH_HLEN, 0);
 }
 
 INLINE bool is_in_tunnel(const Hop& hop) {
@@ -52,6 +59,8 @@ INLINE Outcome leave_here(__sk_buff* frame, Packet& packet) {
     if (!may_let_out(frame, packet)) return {drop(wrong_guess)};
     packet.hide_from_verifier(frame);
     if (named && is_for_router(packet) && !suits_router(frame, packet)) return {drop(management)};
+    limit_window(frame, packet);
+    packet.hide_from_verifier(frame);
     verdict = leave_district(frame, packet);
   }
   if (verdict != kNoWay) return {verdict};
@@ -100,7 +109,7 @@ INLINE Outcome forward(__sk_buff* frame, Packet& packet, __u8 ttl) {
   if (kEntrance != Entrance::mesh && wraps && !wrap(frame, packet)) return {drop(not_routable)};
   if (!store(frame, 0, hop.macs)) return {drop(not_routable)};
   if (ttl != packet.ttl) packet.set_ttl(frame, ETH_HLEN, ttl);
-  if (hop.interface == tables.access) limit_to_best_effort(frame, packet, ETH_HLEN);
+  if (hop.interface == tables.access) prepare_for_phone(frame, packet);
   if (length > IPV6_MIN_MTU && !packet.v6 && is_in_tunnel(hop))
     return {send_with_route(frame, hop.interface)};
   return {helper<BPF_FUNC_redirect, int>(hop.interface, __u64{0})};

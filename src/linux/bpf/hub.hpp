@@ -20,6 +20,8 @@ extern "C" SECTION("tc") int hub_out(__sk_buff* frame) {
   if (to == kCheckSource || index_of(packet, packet.source) == kCheckSource)
     return turn_check_round(frame, to == kCheckSource);
   if (to != kOutside) count_answer(frame, packet);
+  if (frame->ingress_ifindex == tables.uplink) follow_sender(frame, packet, to);
+  packet.hide_from_verifier(frame);
   if (frame->ingress_ifindex == 0) allow_for_wrapping(frame, packet);
   const Outcome outcome = forward<Entrance::hub>(frame, packet, packet.ttl);
   if (outcome.snag == Snag::none) return outcome.verdict;

@@ -32,6 +32,8 @@ MAP(places, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kHops, HopKey, __u8);
 MAP(hosted_flows, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kPhones, __u32, FlowSet);
 MAP(tcp_ends, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kPhones, __u32, AllTcpEnds);
 MAP(let_out_flows, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, 1, __u32, FlowSet);
+// It too gets its size on a border.
+MAP(windows, BPF_MAP_TYPE_LRU_HASH, 0, 1, ConnectionKey, Window);
 // Of Alerts. One that finds no room is raised again soon.
 struct AlertsMap {
   int (*type)[BPF_MAP_TYPE_RINGBUF];

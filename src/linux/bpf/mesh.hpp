@@ -77,20 +77,26 @@ VERIFIED_ONCE __u32 admit_at_outlet(__u64 now, __u32 bytes, __u32 place_and_mark
   return __builtin_bit_cast(__u32, tables.outlets[place].admit(now, offer, tables.usage));
 }
 
-// Names the shaper's class for the packet. False if the packet is to be dropped.
-INLINE bool classify(__sk_buff* frame, const Packet& packet, bool ethernet) {
+// Names the shaper's class for the packet.
+INLINE Fate classify(__sk_buff* frame, const Packet& packet, bool ethernet, __u32 phone) {
   const __u8* place = place_of(frame, ethernet, 0);
-  if (place == nullptr) return true;
-  const __u32 sender = index_of(packet, packet.source);
-  const __u32 phone = sender != kOutside ? sender : index_of(packet, packet.destination);
+  if (place == nullptr) return {Lane::sparse};
   const auto now = helper<BPF_FUNC_ktime_get_ns, __u64>();
   watch_sent(*place, now);
   const auto fate = __builtin_bit_cast(
       Fate,
       admit_at_outlet(now, frame->len, *place + packet.ecn_capable() * kHops, phone, packet.ports(frame)));
-  if (fate.marked) helper<BPF_FUNC_skb_ecn_set_ce>(frame);
   frame->priority = class_of(*place, fate);
-  return fate.lane != Lane::dropped;
+  return fate;
+}
+
+// Whether a packet between a phone and the outside is to carry the flag of a backlog.
+INLINE bool is_flagged(__sk_buff* frame, const Packet& packet, __u32 from, __u32 to, Fate fate) {
+  if (packet.protocol != IPPROTO_TCP) return false;
+  if (packet.dscp() == kBacklogDscp && medium_of(frame->ingress_ifindex) != not_mesh) return true;
+  if (from == kOutside) return to != kOutbound && fate.backlogged;
+  return to == kOutside && frame->ingress_ifindex == tables.access &&
+         tables.backlogs.take(from, packet.ports(frame));
 }
 
 extern "C" SECTION("tc") int mesh_out(__sk_buff* frame) {
@@ -98,16 +104,25 @@ extern "C" SECTION("tc") int mesh_out(__sk_buff* frame) {
   const bool ethernet = is_ethernet(frame);
   const __u32 offset = ethernet ? ETH_HLEN : offset_in_tunnel(frame);
   if (is_of_a_vlan(frame) || !packet.read(frame, offset) || stays_on_link(packet)) return kPass;
-  const bool to_phone = index_of(packet, packet.destination) != kOutside;
-  if (to_phone || index_of(packet, packet.source) != kOutside) limit_to_best_effort(frame, packet, offset);
-  if (!classify(frame, packet, ethernet)) return drop(over_pace);
+  const __u32 sender = index_of(packet, packet.source);
+  const __u32 receiver = index_of(packet, packet.destination);
+  const __u32 phone = sender != kOutside ? sender : receiver;
+  if (phone != kOutside) frame->priority = 0;
+  const Fate fate = classify(frame, packet, ethernet, phone);
+  if (fate.lane == Lane::dropped) return drop(over_pace);
+  if (phone != kOutside) {
+    __u8 dscp = allowed_dscp(packet);
+    if (dscp == 0 && is_flagged(frame, packet, sender, receiver, fate)) dscp = kBacklogDscp;
+    if (dscp != packet.dscp()) packet.set_dscp(frame, offset, dscp);
+  }
+  if (fate.marked) helper<BPF_FUNC_skb_ecn_set_ce>(frame);
   // A path can be longer than the usual TTL of 64, so a packet gets a new one as it enters the mesh. Those
   // under 32 are left for traceroute. One has already been taken off.
   const __u32 from = frame->ingress_ifindex;
   if (packet.ttl < 31 || (from != 0 && medium_of(from) != not_mesh)) return kPass;
   const bool own = from == 0 && (packet.wrapped || packet.is_icmp_error(frame) ||
                                  index_of(packet, packet.source) == kOutbound);
-  if ((from != 0 && from == tables.access) || to_phone || to_management(packet) || own)
+  if ((from != 0 && from == tables.access) || receiver != kOutside || to_management(packet) || own)
     packet.set_ttl(frame, offset, kMeshTtl);
   return kPass;
 }

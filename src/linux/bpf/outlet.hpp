@@ -14,13 +14,18 @@ inline constexpr __u64 kSparseBurst = 16'000'000;
 // A phone may be so far ahead of its share before drops begin, in time and in bytes. That is enough for one
 // TCP connection to use it all. Drops reach every packet when it is ahead by the range more.
 inline constexpr __u64 kFreeLead = 50'000'000;
-inline constexpr __u64 kFreeBytes = 5 * kFullFrame;
+inline constexpr __u64 kFreeBytes = 7 * kFullFrame;
 inline constexpr __u64 kDropRange = 1 << 28;
 inline constexpr __u64 kDropRangeBytes = 8 * kFullFrame;
+// A phone that is so far ahead, and by over two frames, is asked to slow down (see Window).
+inline constexpr __u64 kBacklog = 22'000'000;
+// A byte's time at 10 Mbit/s. With a larger share, losses are too rare to be worth avoiding.
+inline constexpr __u64 kQuickTurn = 800;
 // Beyond this wait, every phone's share halves with each kHalving more.
-inline constexpr __u64 kCrowdedQueue = 200'000'000;
+inline constexpr __u64 kCrowdedQueue = 300'000'000;
 inline constexpr __u64 kHalving = 1 << 25;
-// A packet may wait half of this, and more the longer its phone has had none through.
+// A packet may wait the first, and up to the second the longer its phone has had none through.
+inline constexpr __u64 kLongQueue = 400'000'000;
 inline constexpr __u64 kLongestQueue = 1'000'000'000;
 inline constexpr __u64 kLongestSparseWait = 150'000'000;
 // TCP's shortest timeout.
@@ -47,7 +52,8 @@ struct Offer {
 struct Fate {
   Lane lane;
   bool marked;
-  __u16 queue;  // of the bulk lane
+  __u8 queue;       // of the bulk lane
+  bool backlogged;  // its phone has more waiting than it needs to use its share
 };
 
 // The shaper's handle, and its classes. Class 0 of a neighbour is the parent of its queues. Those under 8000
@@ -111,6 +117,7 @@ struct Outlet {
   __u32 ns_per_byte;   // 0 is taken for 1
   __u32 reckoned_at;   // the same, as of `empty_at`
   __u32 overreckoned;  // how much shorter the real queue is
+  bool steady;         // the last bulk packet was backlogged, but in no danger of a drop
   // In bytes. They wrap.
   __u32 passed;
   __u32 queued;  // a part of `passed`
@@ -143,9 +150,11 @@ struct Outlet {
       queued += bytes;
       waited += bytes * (moment.wait() / 1000 * (moment.queue - overreckoned) / moment.queue) / 10'000;
     }
-    // Reckoning a little slow keeps the real queue from creeping past this one.
-    empty_at += airtime + airtime / 256;
-    overreckoned += airtime / 256;
+    // Reckoning a little slow keeps the real queue from creeping past this one. But it would make a queue
+    // that windows hold steady seem to grow.
+    const __u64 margin = steady ? 0 : airtime / 256;
+    empty_at += airtime + margin;
+    overreckoned += margin;
     // A sparse flow that missed its turn keeps its claim to the next.
     if (sparse == small) flow += bytes;
     passed += bytes;
@@ -196,7 +205,7 @@ struct Outlet {
                            : turns.lead(share, 2 * kLongestQueue / moment.pace + 64 * kFullFrame);
     const __u32 queue = turns.queue_for(share, lead, shortest);
     const __u64 quiet = share.quiet(moment.now);
-    const __u64 longest = lesser(kLongestQueue / 2 + quiet / 4, kLongestQueue);
+    const __u64 longest = lesser(kLongQueue + quiet / 4, kLongestQueue);
     if (small ? moment.wait() > kLongestSparseWait : turns.length(queue) * turn > longest) return {};
 
     const __u64 chance = signal_chance(lead, turn);
@@ -204,9 +213,14 @@ struct Outlet {
     const bool spared = quiet > (chance < 1024 ? kPause + moment.wait() : kHunger);
     const bool signal = !spared && draw(moment.now) < chance;
     if (signal && (!offer.markable || chance > kMostMarks)) return {};
+    // A lead that is left from a crowded time would stay for good with a sender that never pauses.
+    const bool forgiven = lead > turns.length(queue) && usual_wait < kCrowdedQueue * 3 / 4;
     turns.add(moment.now, share, queue, offer.bytes);
-    if (chance < 1024) turns.set_lead(share, lead + offer.bytes);
-    return {Lane::bulk, signal, static_cast<__u16>(queue)};
+    if (chance < 1024) turns.set_lead(share, lead + offer.bytes - (forgiven ? offer.bytes / 8 : 0));
+    const bool backlogged = turn > kQuickTurn && lead * turn > greater(kBacklog, 2 * kFullFrame * turn);
+    steady = backlogged && chance == 0;
+    return {Lane::bulk, signal || (offer.markable && chance > kMostMarks), static_cast<__u8>(queue),
+            backlogged};
   }
 
   // From 0 to 1,023. A fixed limit would shut out whichever steady flow keeps coming just after another.

@@ -151,15 +151,18 @@ struct Packet {
     return (swapped(start) >> (v6 ? 4 : 0) & 3) != 0;
   }
 
-  __attribute__((always_inline)) void clear_dscp(__sk_buff* frame, __u32 offset) const {
-    const __u16 cleared = start & swapped<__u16>(v6 ? 0xf03f : 0xff03);
+  __attribute__((always_inline)) void set_dscp(__sk_buff* frame, __u32 offset, __u8 value) const {
+    __u16 before = 0;  // `start` has the header's length from before any unwrapping
+    load(frame, offset, before);
+    const __u16 changed =
+        (before & swapped<__u16>(v6 ? 0xf03f : 0xff03)) | swapped<__u16>(value << (v6 ? 6 : 2));
     if (v6) {
-      store(frame, offset, cleared, BPF_F_RECOMPUTE_CSUM);
+      store(frame, offset, changed, BPF_F_RECOMPUTE_CSUM);
       return;
     }
-    helper<BPF_FUNC_l3_csum_replace>(frame, offset + __builtin_offsetof(iphdr, check), __u64{start},
-                                     __u64{cleared}, 2);
-    store(frame, offset, cleared);
+    helper<BPF_FUNC_l3_csum_replace>(frame, offset + __builtin_offsetof(iphdr, check), __u64{before},
+                                     __u64{changed}, 2);
+    store(frame, offset, changed);
   }
 
   __attribute__((always_inline)) void set_ttl(__sk_buff* frame, __u32 offset, __u8 value) const {

@@ -5,6 +5,7 @@
 #include "linux/bpf/garden_table.hpp"
 #include "linux/bpf/outlet.hpp"
 #include "linux/bpf/watch.hpp"
+#include "linux/bpf/window.hpp"
 
 // The memory that the daemon shares with its BPF programs. Both compilers read this file.
 namespace tidemesh::bpf {
@@ -26,6 +27,7 @@ inline constexpr __u32 kGuessShares = 64;
 inline constexpr __u32 kFirstFragments = 256;
 // The phones whose flows a border records.
 inline constexpr __u32 kPhonesLetOut = 1 << 16;
+inline constexpr __u32 kWindows = 1 << 14;   // and the connections that it can slow
 inline constexpr __u32 kLongestCopy = 9000;  // what the daemon can read in one piece
 inline constexpr __u32 kRecentExits = 512;
 inline constexpr __u32 kBans = 8192;
@@ -198,6 +200,7 @@ struct Tables {
   Hop hops[kHops];  // the first stays empty
   Outlet outlets[kHops];
   Usage usage;
+  Backlogs backlogs;
   Watch watches[kHops];
   __u8 anchor_hops[kAnchors];
   Sender senders[kSenders];

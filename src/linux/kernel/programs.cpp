@@ -106,8 +106,10 @@ Programs::Programs(const Pool& pool, bool border) {
   const size_t hosts_bytes = pool.size() * sizeof(uint16_t);
   bpf_map__set_max_entries(bpf_object__find_map_by_name(object.get(), "hosts"),
                            hosts_bytes / sizeof(bpf::HostGroup));
-  if (border)
+  if (border) {
     bpf_map__set_max_entries(bpf_object__find_map_by_name(object.get(), "let_out_flows"), bpf::kPhonesLetOut);
+    bpf_map__set_max_entries(bpf_object__find_map_by_name(object.get(), "windows"), bpf::kWindows);
+  }
   load(object.get());
 
   const auto map = [&](const char* name) {

@@ -70,7 +70,7 @@ int Shaper::build(const Netlink::Attempt& attempt, int link, uint8_t place, uint
   if (error != 0 && error != EEXIST) return error;
   error = attempt(set_parent(link, place, ns_per_byte, NLM_F_CREATE));
   if (error == 0) error = attempt(set_class(link, place, {Lane::sparse}, kAnyRate, NLM_F_CREATE));
-  for (uint16_t queue = 0; queue < bpf::kBulkQueues && error == 0; ++queue)
+  for (uint8_t queue = 0; queue < bpf::kBulkQueues && error == 0; ++queue)
     error = attempt(set_class(link, place, {.lane = Lane::bulk, .queue = queue}, kNoRate, NLM_F_CREATE));
   return error;
 }

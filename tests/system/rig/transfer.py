@@ -4,11 +4,13 @@ import contextlib
 import hashlib
 import os
 import socket
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 from .node import Node
 from .waiting import wait_for
 
+SEND_WINDOW_AT = 228  # in struct tcp_info
 CHUNK = 8192
 TCP_CONGESTION = 13  # Debian's mypy does not know it
 TCP_RTO_MAX_MS = 44  # since Linux 6.15
@@ -57,6 +59,11 @@ class Transfer:
             digest.update(chunk)
             self.received += len(chunk)
         return digest.hexdigest()
+
+    def senders_window(self) -> int:
+        """The receiver's window in bytes, as the sender last heard it."""
+        info = self._out.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, SEND_WINDOW_AT + 4)
+        return int.from_bytes(info[SEND_WINDOW_AT:], sys.byteorder)
 
     def wait_for_progress(self, after: str) -> None:
         """Waits for more data than can have been on its way already."""

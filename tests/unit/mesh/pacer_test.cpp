@@ -244,6 +244,22 @@ TEST_F(Pacer, TheDefaultRouteLeavesAnOverloadedLinkAndComesBack) {
   expect_detour_while_overloaded(next_hop);
 }
 
+TEST_F(Pacer, RoutesLeaveALinkWithLongWaitsThoughItDropsNothing) {
+  net.link(0, 2);
+  net.link(2, 1);
+  connect({});
+  const auto next_hop_after_waits_of = [&](Duration wait) {
+    bpf::Outlet& outlet = net.host(0).outlets[1];
+    for (const Time end = net.now() + 5s; net.now() < end; net.run(10ms)) {
+      outlet.passed += 2000;
+      outlet.waited += 2000 * (wait / 10ms);
+    }
+    return net.next(0, net.context(1).id);
+  };
+  EXPECT_EQ(next_hop_after_waits_of(100ms), 1U);
+  EXPECT_EQ(next_hop_after_waits_of(400ms), 2U);
+}
+
 TEST_F(Pacer, ACatchUpHoldsBackTheTollButLiveNewsDoesNot) {
   net.link(0, 2);
   net.link(2, 1);
