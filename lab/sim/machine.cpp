@@ -403,9 +403,10 @@ void Machine::listen(Port port, Bytes frame) {
   if (!daemon_) return;
   if (!paused_ && port == Port::radio && parse_packet(frame).value().traffic_class == kRoutineTrafficClass) {
     if (routine_.size() >= kSocketQueue) return;
-    // The daemon looks for these each time that it has slept for kRoutineWait.
+    // The daemon looks for these each time that it has slept for this long.
+    const Duration wait = daemon_->routine_wait();
     routine_.emplace_back(clock(), Buffer(frame.begin(), frame.end()));
-    poll_at_ = std::min(poll_at_, now_ + kRoutineWait - (now_ - last_run_) % kRoutineWait);
+    poll_at_ = std::min(poll_at_, now_ + wait - (now_ - last_run_) % wait);
     return arm();
   }
   if (!held() && backlog_.empty()) return run([&] { hear(clock(), port, frame); });

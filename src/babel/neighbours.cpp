@@ -5,6 +5,8 @@
 #include <boost/container/static_vector.hpp>
 #include <utility>
 
+#include "base/chore.hpp"
+
 namespace tidemesh::babel {
 namespace {
 
@@ -123,7 +125,7 @@ void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, By
   const auto envelope = open_envelope(packet);
   if (!envelope) return context_.count("babel_malformed");
   if (!check_mac(from, to, *envelope)) return overhear(from, to, *envelope);
-  lateness_.on_late(context_.now, context_.now - arrived - (multicast ? kRoutineWait : 0s));
+  lateness_.on_late(context_.now, context_.now - arrived - (multicast ? routine_wait_ : 0s));
   const auto tlvs = parse_body(envelope->body);
   if (!tlvs) return context_.count("babel_malformed");
   if (!from_another_router(from, *tlvs)) return;
@@ -490,6 +492,7 @@ void Neighbours::enqueue(Chunks& queue, Buffer chunk) {
 
 // Unicast goes first: it opens sessions and carries handovers, and a multicast packet may be long.
 Time Neighbours::flush() {
+  routine_wait_ = context_.now < routine_until_ ? kRoutineWait : kLongestSleep;
   Time due = send_probes();
   for (Neighbour& neighbour : table_) {
     flush_unicast(neighbour);

@@ -75,6 +75,8 @@ class Neighbours {
   Time retracting_until() const { return retracting_until_; }
 
   Duration grace() const { return lateness_.grace(context_.now); }
+  void expect_routine_until(Time until) { routine_until_ = std::max(routine_until_, until); }
+  Duration routine_wait() const { return routine_wait_; }
   bool meeting() const;
   std::vector<RouterId> opening() const;
   const Neighbour* find(NeighbourId id) const { return by_id_[id]; }
@@ -126,6 +128,8 @@ class Neighbours {
   uint32_t sessions_ = mix(context_.id.value) >> 33;
   uint64_t multicasts_ = 0;
   Time last_run_;
+  Time routine_until_ = Time::min();
+  Duration routine_wait_ = kRoutineWait;
   Time housekeeping_due_ = Time::min();
   Time retracting_until_ = kNever;
   std::list<Interface> interfaces_;

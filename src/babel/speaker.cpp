@@ -173,6 +173,10 @@ RoundTrip Speaker::round_trip(NeighbourId neighbour) const {
 
 Time Speaker::retracting_until() const { return parts_->neighbours.retracting_until(); }
 
+void Speaker::expect_routine_until(Time until) { parts_->neighbours.expect_routine_until(until); }
+
+Duration Speaker::routine_wait() const { return parts_->neighbours.routine_wait(); }
+
 Duration Speaker::grace() const { return parts_->neighbours.grace(); }
 
 std::vector<NeighbourView> Speaker::neighbours() const { return parts_->neighbours.views(); }

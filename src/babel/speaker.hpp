@@ -107,6 +107,10 @@ class Speaker {
   RoundTrip round_trip(NeighbourId neighbour) const;
   // Several times how late this router has lately run, which is nothing on one that keeps up.
   Duration grace() const;
+  // Until then, routine packets may bring news that should wait no longer than kRoutineWait.
+  void expect_routine_until(Time until);
+  // How long after the last flush() routine packets must be read.
+  Duration routine_wait() const;
   // Until then, a neighbour may not know that this router has started, and still route through the last
   // daemon.
   Time retracting_until() const;

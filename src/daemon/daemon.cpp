@@ -232,7 +232,7 @@ bool Daemon::run() {
 
 Time Daemon::poll() {
   const Time now = os::now();
-  Time due = std::min({stop_at_, now + kRoutineWait, interfaces_.poll(now)});
+  Time due = std::min(stop_at_, interfaces_.poll(now));
   if (uplink_) {
     due = std::min(due, uplink_->poll(now));
     rate_in_.sample(now, kernel_.programs.tables().bytes_in);
@@ -247,7 +247,9 @@ Time Daemon::poll() {
   updater_->start_job();
   garden_->poll();
   kernel_.netlink.flush();
-  replayer_.poll(now);
+  // Changes that wait for the kernel's thread go at the next turn.
+  const Duration sleep = kernel_.netlink.behind() ? kRoutineWait : router_->routine_wait();
+  due = std::min({due, now + sleep, replayer_.poll(now)});
   supervisor_.poll(now);
   due = std::min(due, commands_->poll());
   if (reload_wanted_ && !reloader_.busy()) reload();

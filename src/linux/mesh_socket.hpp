@@ -18,7 +18,7 @@ class MeshSocket {
 
   void set_link(InterfaceId interface, const std::optional<MeshLink>& link);
   bool send(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency);
-  // At least every kRoutineWait. It goes before the handlers, since an urgent packet may build on these.
+  // Within Router::routine_wait(). It goes before the handlers, since an urgent packet may build on these.
   void read_routine() { read(routine_); }
 
  private:

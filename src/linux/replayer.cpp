@@ -11,6 +11,8 @@ namespace {
 // A busy daemon wakes for nearly every copy, and a read at each wake would be a system call for each.
 constexpr uint32_t kBatch = 24;
 constexpr Duration kLongestUnread = 200ms;
+// A full socket drops the newest copies, which are the ones that a replay needs.
+constexpr Duration kBusyLook = 50ms;
 
 constexpr size_t kIpv4Destination = 16;
 constexpr size_t kIpv6Destination = 24;
@@ -28,14 +30,16 @@ void Replayer::set_link(int index) {
   if (bind_to(socket_.fd(), address) < 0) link_ = 0;
 }
 
-void Replayer::poll(Time now) {
+Time Replayer::poll(Time now) {
   const uint32_t copied = std::atomic_ref(kernel_.programs.tables().copied).load();
+  if (copied - copied_ >= kBatch) busy_until_ = now + kLongestUnread;
   if (copied - copied_ >= kBatch || (copied != copied_ && now >= read_at_ + kLongestUnread)) {
     copied_ = copied;
     read_at_ = now;
     read();
   }
   copies_.expire(now);
+  return now < busy_until_ ? now + kBusyLook : kNever;
 }
 
 void Replayer::read() {

@@ -15,7 +15,7 @@ class Replayer {
   // The access interface, or 0.
   void set_link(int index);
   // Call it at every wake.
-  void poll(Time now);
+  Time poll(Time now);
   // Gives the number of packets sent.
   size_t replay(const Departure& departure, const NextHop& via);
   // At the phone's new router.
@@ -32,6 +32,7 @@ class Replayer {
   int link_ = 0;
   uint32_t copied_ = 0;  // Tables::copied at the last routine read
   Time read_at_;
+  Time busy_until_;
 };
 
 }  // namespace tidemesh::os

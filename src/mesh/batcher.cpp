@@ -63,8 +63,7 @@ void Batcher::send() {
   if (!std::exchange(drain_unsaid_, false) && empty) return;
 
   // Where news is rare, waking the neighbours costs little, and no other batch will show up a loss.
-  const bool quiet = live && quiet_.available(now) >= 2;
-  if (live) quiet_.try_spend(now);
+  const bool quiet = live && rarity_.on_batch(now);
   outbox_.send(batch, urgent || quiet ? Urgency::urgent : Urgency::routine);
   context_.count("mesh.batches");
   context_.count("mesh.route_bytes", entries.size());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mesh/publisher.hpp"
+#include "mesh/rarity.hpp"
 #include "mesh/stream.hpp"
 #include "mesh/tempo.hpp"
 
@@ -41,7 +42,7 @@ class Batcher {
   bool left_over_ = false;  // the last batch had no room for all that was waiting
   TokenBucket urgent_routes_{40, 60};
   TokenBucket urgent_news_{30, 20};
-  TokenBucket quiet_{3, 8};  // full while batches are rare
+  Rarity rarity_;
   bool draining_ = false;
   bool drain_unsaid_ = false;
 };

@@ -41,7 +41,10 @@ class Mesh::Parts {
         batcher(context, links, outbox, publisher, listener),
         courier(context, links, anchors, routes, listener),
         pacer(context, speaker, links),
-        paths(context, speaker, links, routes) {}
+        paths(context, speaker, links, routes),
+        speaker_(speaker) {
+    speaker_.expect_routine_until(context.started + kStarting);
+  }
 
   void open(NeighbourId neighbour, RouterId id);
   void close(NeighbourId neighbour);
@@ -50,6 +53,7 @@ class Mesh::Parts {
 
   using Message = std::variant<Batch, StreamEnd, Request, Gone, Fetch, Page, Letters, Echo, Echoed>;
   void on_message(NeighbourId from, const auto& of_stream) { sessions.at(from).on_message(of_stream); }
+  void on_message(NeighbourId from, const Batch& batch);
   void on_message(NeighbourId from, const Request& request) { outbox.on_request(from, request); }
   void on_message(NeighbourId from, const Fetch& fetch);
   void on_message(NeighbourId from, const Letters& letters) { courier.on_letters(from, letters); }
@@ -84,6 +88,8 @@ class Mesh::Parts {
   void sweep();
   void measure_district();
 
+  babel::Speaker& speaker_;
+  std::map<NeighbourId, Rarity> rarities_;  // one for each session, at most
   NeighbourId first_polled_ = 0;
   uint32_t farthest_ = 0;
   Time sweep_at_ = context.now + kSweepInterval;
@@ -112,6 +118,7 @@ void Mesh::Parts::close(NeighbourId neighbour) {
   routes.remove(neighbour);
   sessions.at(neighbour).clear();
   sessions.erase(neighbour);
+  rarities_.erase(neighbour);
   restarting_until.erase(neighbour);
   listener.on_session_closed(neighbour);
 }
@@ -127,6 +134,13 @@ void Mesh::Parts::review(NeighbourId neighbour, Session& session) {
     listener.on_session_resumed(neighbour);
     routes.resume(neighbour, fit_at(id));
   }
+}
+
+void Mesh::Parts::on_message(NeighbourId from, const Batch& batch) {
+  Rarity& rarity = rarities_[from];
+  rarity.on_batch(context.now);
+  speaker_.expect_routine_until(rarity.in_doubt_until(context.now));
+  sessions.at(from).on_message(batch);
 }
 
 void Mesh::Parts::on_message(NeighbourId from, const Fetch& fetch) {

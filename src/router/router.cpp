@@ -96,6 +96,8 @@ bool Router::save_all(Time now) {
 
 Time Router::poll(Time now) { return parts_->at(now).poll(); }
 
+Duration Router::routine_wait() const { return parts_->speaker.routine_wait(); }
+
 admin::Admin& Router::admin(Time now) { return parts_->at(now).admin; }
 
 const admin::Admin& Router::admin() const { return parts_->admin; }

@@ -63,6 +63,8 @@ class Router {
 
   // Does what is due, sends what the inputs caused, and says when to call again.
   Time poll(Time now);
+  // How long after that routine packets must be read.
+  Duration routine_wait() const;
 
   // For an operator's questions and orders, which are inputs like the others.
   admin::Admin& admin(Time now);

@@ -170,7 +170,7 @@ class Network {
   std::function<void(const Packet&)> tap;
   // Says whether the air takes a packet at all.
   std::function<bool(const Packet&)> admits;
-  // Routine packets wait until their router wakes, or has slept for kRoutineWait, as in the daemon.
+  // Routine packets wait until their router wakes, or has slept for its routine wait, as in the daemon.
   bool lazy = false;
   // Of all routers together.
   uint64_t wake_ups = 0;
@@ -211,7 +211,8 @@ class Network {
       ++frames_received;
       life->inbox.emplace_back(now_, std::move(*next.packet));
       if (lazy && life->inbox.back().second.urgency == Urgency::routine) {
-        return wake(next.router, now_ + kRoutineWait - (now_ - life->last_run) % kRoutineWait);
+        const Duration wait = life->node.speaker.routine_wait();
+        return wake(next.router, now_ + wait - (now_ - life->last_run) % wait);
       }
     }
     if (life->due <= now_) life->due = kNever;
