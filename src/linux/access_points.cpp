@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "base/chore.hpp"
 #include "linux/io/text.hpp"
 
 namespace tidemesh::os {
@@ -98,10 +99,9 @@ void AccessPoints::search() {
 }
 
 Time AccessPoints::poll(Time now) {
-  if (now >= next_search_) {
+  if (take_chore(now, next_search_, kSearch)) {
     search();
     report_neighbours();
-    next_search_ = now + kSearch;
   }
   if (programs_ != nullptr && programs_->renew_report_budget())
     std::ranges::for_each(sockets_, &Hostapd::list_soon);

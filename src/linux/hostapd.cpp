@@ -5,6 +5,7 @@
 #include <charconv>
 #include <cstring>
 
+#include "base/chore.hpp"
 #include "linux/io/text.hpp"
 
 namespace tidemesh::os {
@@ -126,7 +127,8 @@ Time Hostapd::poll(Time now) {
 }
 
 Time Hostapd::keep_in_touch(Time now) {
-  if (now < due_) return due_;
+  const Time was_due = due_;
+  if (!take_chore(now, due_, kPing)) return due_;
   if (broken_ || unanswered_ >= kMissedPings) {
     if (attached_) log("lost hostapd at {}", path_);
     if (!broken_) complain("not answering");
@@ -134,8 +136,8 @@ Time Hostapd::keep_in_touch(Time now) {
   }
   if (!socket_) open();
   // A long silence here may have been a pause of our own, in which events overflowed.
-  if (now - due_ > kPing) next_listing_ = {};
-  due_ = now + (attached_ ? kPing : kRetry);
+  if (now - was_due > kPing) next_listing_ = {};
+  if (!attached_) due_ = std::max(was_due, now) + kRetry;
   if (!socket_) return due_;
   ++unanswered_;
   if (attached_ && now < next_listing_) {

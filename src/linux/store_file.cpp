@@ -4,6 +4,8 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include "base/chore.hpp"
+
 namespace tidemesh::os {
 namespace {
 
@@ -49,10 +51,7 @@ void StoreFile::save(Bytes bytes, bool replace) {
 
 // Leases that went to a folder which a disk then hid must reach that disk, even if no more come.
 Time StoreFile::poll(Time now) {
-  if (now >= look_at_) {
-    look_at_ = now + WatchedFile::kLookEvery;
-    if (!writer_.busy()) look();
-  }
+  if (take_chore(now, look_at_, WatchedFile::kLookEvery) && !writer_.busy()) look();
   return look_at_;
 }
 

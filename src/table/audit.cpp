@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "base/chore.hpp"
+
 namespace tidemesh::table {
 namespace {
 
@@ -82,10 +84,9 @@ void Audit::on_message(NeighbourId /*neighbour*/, const Suspects& suspects) {
 }
 
 Time Audit::poll() {
-  if (context_.now >= next_digest_) {
-    if (readiness_.settled() && !flood_.neighbours().empty()) send_digest();
-    next_digest_ = context_.now + kDigestInterval;
-  }
+  if (take_chore(context_.now, next_digest_, kDigestInterval) && readiness_.settled() &&
+      !flood_.neighbours().empty())
+    send_digest();
   if (expected_.empty() || !readiness_.caught_up()) return next_digest_;
   while (!expected_.empty() && expected_.begin()->first <= context_.now) {
     const Claim record = expected_.extract(expected_.begin()).mapped();

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/chore.hpp"
+
 namespace tidemesh::table {
 namespace {
 
@@ -307,7 +309,7 @@ void Table::sweep_locations(Anchor origin) {
 }
 
 Time Table::poll() {
-  if (context_.now < next_sweep_) return next_sweep_;
+  if (!take_chore(context_.now, next_sweep_, kSweepInterval)) return next_sweep_;
   for (const Claim& record : claims_.sweep(context_.now, kClaimSweepParts)) observer_.on_claim_freed(record);
   for (size_t i = 0; i < kOriginsPerSweep; ++i) {
     swept_origin_ = (swept_origin_ + 1) % origins_in_a_round();
@@ -316,7 +318,7 @@ Time Table::poll() {
     for (const Lane lane : kLanes) compact({origin, lane}, 0);
     sweep_locations(origin);
   }
-  return next_sweep_ = context_.now + kSweepInterval;
+  return next_sweep_;
 }
 
 }  // namespace tidemesh::table

@@ -1,5 +1,7 @@
 #include "linux/io/disk.hpp"
 
+#include "base/chore.hpp"
+
 namespace tidemesh::os {
 namespace {
 
@@ -84,7 +86,8 @@ Time Disk::poll(Time now) {
   if (worker_.busy()) return kNever;
   const auto next = std::ranges::min_element(files_, {}, due);
   if (next == files_.end()) return kNever;
-  if (due(*next) > now) return due(*next);
+  // A look is a chore, which needs no wake-up of its own.
+  if (due(*next) > now + (next->second.job ? 0s : kLongestSleep)) return due(*next);
   begin(*next, now);
   return kNever;
 }

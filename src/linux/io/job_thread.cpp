@@ -16,6 +16,7 @@ void JobThread::add(std::function<void()> job) {
   changed_.wait(lock, [this] { return jobs_.size() < kMaxJobs; });
   if (jobs_.empty()) busy_since_ = std::chrono::steady_clock::now();
   jobs_.push_back(std::move(job));
+  lock.unlock();  // or the thread would wake only to wait for it
   changed_.notify_all();
 }
 
