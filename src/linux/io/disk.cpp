@@ -38,13 +38,17 @@ Buffer Disk::read(const std::string& path, size_t limit) {
   File& file = files_[path];
   file.found.reset();
   if (!file.watched) file.watched.emplace(path, limit);
+  take_stock();
   return file.watched->read();
 }
 
 std::optional<Buffer> Disk::found(const std::string& path) {
+  if (!any_found_) return std::nullopt;
   File& file = files_[path];
   if (file.found) file.job = nullptr;
-  return std::exchange(file.found, std::nullopt);
+  std::optional<Buffer> found = std::exchange(file.found, std::nullopt);
+  take_stock();
+  return found;
 }
 
 Disk::Receipt Disk::save(const std::string& path, Buffer bytes) {
@@ -74,6 +78,7 @@ Disk::Receipt Disk::add(const std::string& name, Worker::Job job) {
 Disk::Receipt Disk::ask(File& file, Job job) {
   if (!file.job || !file.error.empty()) file.due = now();
   file.job = std::move(job);
+  take_stock();
   return [&file, number = ++file.asked] { return file.done >= number; };
 }
 
@@ -82,13 +87,17 @@ Time Disk::due(const Files::value_type& named) {
   return (file.job || file.watched) && !file.found ? file.due : kNever;
 }
 
+// Every turn of the loop asks these two things, and should not have to visit the files for them.
+void Disk::take_stock() {
+  next_ = &*std::ranges::min_element(files_, {}, due);
+  any_found_ = std::ranges::any_of(files_, [](const auto& named) { return named.second.found.has_value(); });
+}
+
 Time Disk::poll(Time now) {
-  if (worker_.busy()) return kNever;
-  const auto next = std::ranges::min_element(files_, {}, due);
-  if (next == files_.end()) return kNever;
+  if (worker_.busy() || next_ == nullptr) return kNever;
   // A look is a chore, which needs no wake-up of its own.
-  if (due(*next) > now + (next->second.job ? 0s : kLongestSleep)) return due(*next);
-  begin(*next, now);
+  if (due(*next_) > now + (next_->second.job ? 0s : kLongestSleep)) return due(*next_);
+  begin(*next_, now);
   return kNever;
 }
 
@@ -116,8 +125,10 @@ void Disk::begin(Files::value_type& named, Time now) {
   worker_.start(work, [this, turns](const std::string&) {
     for (Turn& turn : *turns) end(turn);
     // Files come together, and the others are to be seen before anything is done about one.
-    if (std::ranges::none_of(*turns, [](const Turn& turn) { return turn.file.found.has_value(); })) return;
-    for (auto& [name, file] : files_) file.due = Time{};
+    if (std::ranges::any_of(*turns, [](const Turn& turn) { return turn.file.found.has_value(); })) {
+      for (auto& [name, file] : files_) file.due = Time{};
+    }
+    take_stock();
   });
 }
 

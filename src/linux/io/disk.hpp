@@ -64,10 +64,13 @@ class Disk {
 
   Receipt ask(File& file, Job job);
   static Time due(const Files::value_type& named);
+  void take_stock();
   void begin(Files::value_type& named, Time now);
   static void end(Turn& turn);
 
   Files files_;
+  Files::value_type* next_ = nullptr;  // the first that is due
+  bool any_found_ = false;
   std::string running_;
   Time begun_;
   Worker worker_;
