@@ -172,6 +172,35 @@ TEST(Stream, NewsCrossesAHundredLossyHopsWithinTwoSeconds) {
   }
 }
 
+TEST(Stream, ARouterThatHearsOnlyHellosWakesLittleMoreThanForItsOwn) {
+  MeshNetwork net(5);
+  net.lazy = true;
+  for (size_t a = 0; a < net.size(); ++a) {
+    for (size_t b = 0; b < a; ++b) net.link(a, b);
+  }
+  net.run(30s);
+  const uint64_t before = net.wake_ups;
+  net.run(20s);
+  EXPECT_LT((net.wake_ups - before) / 20.0 / net.size(), 7);
+  // Hellos that waited for it do not make it take itself for late.
+  EXPECT_EQ(net[0].speaker.grace(), 0s);
+}
+
+TEST(Stream, NewsNeverWaitsForASleepingRouterAsItTurnsFromRareToPlentiful) {
+  for (const Duration gap : {30ms, 100ms, 250ms, 400ms}) {
+    MeshNetwork net(2);
+    net.lazy = true;
+    net.line({});
+    net.run(30s);
+    for (uint32_t count = 1; count <= 100; ++count) {
+      net[0].step();
+      ASSERT_TRUE(net.run_until([&] { return net.peek(0).told_all(); }, 1s));
+      ASSERT_TRUE(net.run_until([&] { return count_at(net, 1) == count; }, kRoutineWait + 10ms)) << count;
+      net.run(gap);
+    }
+  }
+}
+
 // Retries are unseen, so the share rests on a sampled loss, and differs from seed to seed.
 TEST(Stream, KeepsToItsShareOfALossyLink) {
   for (const auto& [bulk, low, high] : {std::tuple{true, 0.42, 0.5}, {false, 0.65, 0.8}}) {
