@@ -125,7 +125,7 @@ void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, By
   const auto envelope = open_envelope(packet);
   if (!envelope) return context_.count("babel_malformed");
   if (!check_mac(from, to, *envelope)) return overhear(from, to, *envelope);
-  lateness_.on_late(context_.now, context_.now - arrived - (multicast ? routine_wait_ : 0s));
+  lateness_.on_late(context_.now, context_.now - (multicast ? read_by(arrived) : arrived));
   const auto tlvs = parse_body(envelope->body);
   if (!tlvs) return context_.count("babel_malformed");
   if (!from_another_router(from, *tlvs)) return;
@@ -144,6 +144,14 @@ void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, By
   if (std::exchange(neighbour->awaited, false) && neighbour->up()) observer_.on_changed(*neighbour, true);
   if (neighbour->up()) observer_.on_tlvs(*neighbour, *tlvs, multicast);
 }
+
+// When a router that keeps up reads a routine packet, at the latest.
+Time Neighbours::read_by(Time arrived) const {
+  return asleep_until_ ? std::clamp(*asleep_until_, arrived, arrived + kLongestSleep)
+                       : arrived + kRoutineWait;
+}
+
+Duration Neighbours::routine_wait() const { return asleep_until_ ? kLongestSleep : kRoutineWait; }
 
 // Two of this router's interfaces may share a medium. But a link-local address is unique only on its link, so
 // only an Identity shows that a packet is this router's own.
@@ -492,7 +500,6 @@ void Neighbours::enqueue(Chunks& queue, Buffer chunk) {
 
 // Unicast goes first: it opens sessions and carries handovers, and a multicast packet may be long.
 Time Neighbours::flush() {
-  routine_wait_ = context_.now < routine_until_ ? kRoutineWait : kLongestSleep;
   Time due = send_probes();
   for (Neighbour& neighbour : table_) {
     flush_unicast(neighbour);
@@ -503,7 +510,9 @@ Time Neighbours::flush() {
     if (context_.now >= interface.hello_due || !interface.multicast.empty()) flush_multicast(interface);
     due = std::min(due, interface.hello_due);
   }
-  return std::max(due, context_.now);
+  due = std::max(due, context_.now);
+  asleep_until_ = context_.now < routine_until_ ? std::nullopt : std::optional(due);
+  return due;
 }
 
 // Links that are up come first, and then those that have waited longest. An answer needs no budget, and so

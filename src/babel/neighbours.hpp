@@ -76,7 +76,7 @@ class Neighbours {
 
   Duration grace() const { return lateness_.grace(context_.now); }
   void expect_routine_until(Time until) { routine_until_ = std::max(routine_until_, until); }
-  Duration routine_wait() const { return routine_wait_; }
+  Duration routine_wait() const;
   bool meeting() const;
   std::vector<RouterId> opening() const;
   const Neighbour* find(NeighbourId id) const { return by_id_[id]; }
@@ -102,6 +102,7 @@ class Neighbours {
   void note_stranger(const NextHop& at, std::string_view counter, std::string_view note);
   void read_link_tlvs(Neighbour& neighbour, Time arrived, const Ipv6& self, const std::vector<Tlv>& tlvs);
   void read_identity(Neighbour& neighbour, Time arrived, const Identity& identity);
+  Time read_by(Time arrived) const;
   void notice_stall();
   void review_interfaces();
   void doubt(Neighbour& neighbour, bool unanswered);
@@ -129,7 +130,7 @@ class Neighbours {
   uint64_t multicasts_ = 0;
   Time last_run_;
   Time routine_until_ = Time::min();
-  Duration routine_wait_ = kRoutineWait;
+  std::optional<Time> asleep_until_;  // none while it looks for routine news
   Time housekeeping_due_ = Time::min();
   Time retracting_until_ = kNever;
   std::list<Interface> interfaces_;
