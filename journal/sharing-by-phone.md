@@ -42,3 +42,21 @@ Equal shares came at once, but they did not end starvation. At 6 kbit/s a lead o
 | A phone that has had nothing for 2.5 s passes even when it is ahead | 0 |
 
 Longer queues alone did nothing: with 1.5 s, 162 starved. With 1.5 s in place of 2.5, a flood among 200 phones got 1.47 shares, and not 1.23. Of 500 phones, 60 still starve.
+
+## In a crowd
+
+`crowd --routers 100`, simulated: one FIFO, then shares with [windows](slowing-without-loss.md).
+
+| | Advantage of 32 connections | Starved | Median phone, kbit/s | Sum of the phones' rates |
+|---|---|---|---|---|
+| Seed 5, wired to one border | 16; 1.12 | 11; 0 | 45; 63 | 4,970; 5,490 |
+| Seed 5, two borders | 22; 4.0 | 6; 0 | 62; 68 | 6,200; 5,850 |
+| Seed 6, two borders | 14; 2.1 | 3; 0 | 48; 81 | 7,440; 6,740 |
+
+**With several borders the target of 1.25 is missed.** In a trace of seed 5, each phone with 32 connections had some at both borders. It has a share of each link that they take, and the two are not equally full.
+
+## What else failed
+
+- Calls that overflowed the sparse lane each got a share of the bulk lane, which left a download 22 kbit/s beside 22 calls. Together they now have one share, and it gets 135.
+- A lead outlived its queue, and dropped packets on a link with room. It now ends when the lane is empty.
+- A policed sender uses the pace unevenly, so a pace of 128 kbit/s took 2.6 s to find a fast link. A drop now also counts as proof that the pace holds phones back.

@@ -27,16 +27,16 @@ Losing the state is safe: the phone's own window comes back, and drops do the wo
 | Windows | 55, 53, 48 | 596, 437, 327 | 744, 631, 925 |
 | Windows that follow what the sender uses, and a toll for waits of 300 ms | 55, 52, 47 | 476, 455, 318 | 707, 646, 928 |
 | The same, with 8 tries for each frame | 52, 51, 45 | 244, 274, 246 | 698, 654, 924 |
-| **With 4 tries, and flags from two packets ahead, not one** | 52, 50, 43 | 395, 397, 286 | 753, 643, 920 |
+| **As built: 4 tries, and flags from two packets ahead, not one** | 49, 49, 43 | 354, 441, 272 | 754, 650, 922 |
 
-Seeds 4, 5 and 6 were not used for tuning. Their medians went from 182, 135 and 173 ms to 57, 46 and 46, and their p99 from 661, 552 and 717 to 402, 299 and 504. Goodput went from
-664, 1,080 and 934 to 662, 968 and 972. Over all six it rose by 2%, though two seeds lost 5% and 10%. The handover's p99 went from 28–36 ms to 27–32. Calls' delay and loss did not move.
+Seeds 4, 5 and 6 were not used for tuning. Their medians went from 182, 135 and 173 ms to 57, 46 and 46, and their p99 from 661, 552 and 717 to 373, 299 and 417. Goodput went from
+664, 1,080 and 934 to 666, 968 and 973. Over all six it rose by 2%, though two seeds lost 5% and 10%. The handover's p99 went from 28–36 ms to 27–32. Calls' delay moved by under 5 ms either way, and their loss did not grow.
 
 **The p99 misses its target of 250 ms.** A link that loses a quarter of its attempts gives up on one frame in 250. Its repair takes a round trip, and as long again once the sender has seen disorder.
 Where links lose 5%, as in `downloads-slow-without-loss`, the p99 is 69 to 79 ms on six seeds, and was 336 to 513.
 
-A shared channel gains most, since a dropped packet had already used the air. With `--routers 60 --phones 600 --channel-kbps 6000` and the fourth row's rule, four seeds' goodput went from 298, 172, 268 and 101 kbit/s
-to 441, 230, 355 and 116. Their median stalls fell from 259–1,350 ms to 68–604. Two of them still break a promise, where three did.
+A shared channel gains most, since a dropped packet had already used the air. With `--routers 60 --phones 600 --channel-kbps 6000`, four seeds' goodput went from 298, 172, 268 and 101 kbit/s
+to 429, 215, 332 and 130. Their median stalls fell from 259–1,350 ms to 72–589. Two of them still break a promise, where three did.
 
 ## Real daemons
 
@@ -51,7 +51,7 @@ The kernel's TCP, through a border that wraps, with a 2 Mbit/s link one hop from
 | 4 BBR | 399–541; 460–463 | 272; 0 |
 | 4 BBR, and the flood | 211–247; 366–370 | 139; 0 |
 
-The two rows with four CUBIC connections had flags from one packet ahead.
+The two rows with four CUBIC connections had flags from one packet ahead. `downloads-slow-without-loss` on real daemons with the kernel's TCP stalled for 51 ms at the median and 140 at p99, over 97 roams in one run.
 
 A TCP packet's cost on a link with no queue, by a variant of `bench/packet_cost.py`, as the least of three runs on a busy machine: shares and windows together add under 100 ns to a hop's 1,700 to 2,800,
 and 70 to 160 ns to a border's 4,300 to 4,700. A packet that has to wait also scans 16 queues, which was not timed.
