@@ -95,7 +95,8 @@ class Forwarding {
 };
 
 // Waking for every neighbour's every multicast would be most of a router's work. So the shell that receives
-// a routine packet may leave it unread until it wakes for something else, or for this long.
+// a routine packet may leave it unread until it wakes for something else, or for this long. While news is
+// rare it may wait longer: see Router::routine_wait().
 enum class Urgency : uint8_t { routine, urgent };
 inline constexpr Duration kRoutineWait = 50ms;
 // Marks a routine multicast on the wire: DSCP 51, for local use, with the precedence of network control.
