@@ -27,6 +27,8 @@ enum class Topic : uint8_t {
   compare,
   forming,
   former_eras,
+  follow,
+  followed,
   standings = 14,
   standings_heard,
   // To any router.

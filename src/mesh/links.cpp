@@ -178,6 +178,7 @@ double Links::unicast_time(NeighbourId neighbour, Bytes message) const {
 void Links::charge(Budget& budget, double seconds) {
   const Time now = context_.now;
   budget.spent += seconds;
+  budget.slack.spend(now, std::min(seconds, budget.slack.available(now)));
   if (budget.live.available(now) > -kMaxDebt) budget.live.spend(now, seconds * least_slowdown());
   if (budget.bulk.available(now) > -kMaxDebt) budget.bulk.spend(now, seconds * slowdown(budget));
 }
@@ -230,6 +231,13 @@ Time Links::letters_ready_at(NeighbourId neighbour) const {
 Time Links::spare_at(NeighbourId neighbour) const {
   const TokenBucket& bulk = budgets_.at(neighbour).bulk;
   return bulk.ready_at(context_.now, bulk.burst() / 2);
+}
+
+// A busy link gains a little between its frames too.
+bool Links::has_slack(NeighbourId neighbour) const {
+  const auto found = budgets_.find(neighbour);
+  return found != budgets_.end() &&
+         found->second.slack.available(context_.now) > found->second.slack.burst() / 4;
 }
 
 Time Links::bulk_ready_at(NeighbourId neighbour) const {

@@ -75,6 +75,7 @@ class Links {
   Time letters_ready_at(NeighbourId neighbour) const;
   // When the link will have time that not even a catch-up wants.
   Time spare_at(NeighbourId neighbour) const;
+  bool has_slack(NeighbourId neighbour) const;
   Time bulk_ready_at(NeighbourId neighbour) const;
   // For a multicast, which crosses every link.
   Time live_ready_at() const;
@@ -91,6 +92,7 @@ class Links {
     TokenBucket bulk{0.45, 0.02};
     TokenBucket repairs{0.35, 0.02};  // keeps one neighbour's repairs from crowding out everyone's batches
     TokenBucket express{0.25, 0.1};
+    TokenBucket slack{0.13, 0.08};  // what all messages leave of the share that control should keep to
     TokenBucket letters{0.5, 0.1};  // senders repeat theirs, which could stop the batches that answers need
     Time last_large;                // when a message of bulk size last went
     double batches = 10;            // and how many needed repair; a guess at first

@@ -395,6 +395,8 @@ void Mesh::send_bulk(NeighbourId neighbour, Bytes payload) {
   parts_->links.send_bulk(neighbour, payload);
 }
 
+bool Mesh::has_slack(NeighbourId neighbour) const { return parts_->links.has_slack(neighbour); }
+
 void Mesh::send_express(NeighbourId neighbour, Bytes payload) {
   assert(payload.size() <= kMaxPayload);
   parts_->links.send_express(neighbour, payload);

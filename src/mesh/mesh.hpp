@@ -139,6 +139,8 @@ class Mesh {
   }
   // A direct message that only hastens what batches will bring. It is dropped rather than crowd them out.
   void send_express(NeighbourId neighbour, Bytes payload);
+  // Control has lately taken little enough of the link that messages which nothing needs may be added.
+  bool has_slack(NeighbourId neighbour) const;
   // When the link's control budget will have room for a whole bulk message to that neighbour.
   Time bulk_ready_at(NeighbourId neighbour) const;
   Time request_ready_at(NeighbourId neighbour) const;

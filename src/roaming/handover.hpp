@@ -4,6 +4,7 @@
 
 #include "base/token_bucket.hpp"
 #include "core/messages.hpp"
+#include "mesh/borders.hpp"
 #include "roaming/whereabouts.hpp"
 #include "table/flood.hpp"
 
@@ -32,7 +33,7 @@ class Handover {
   using OnBeaten = std::function<void(const Outbid& by)>;
 
   Handover(Context& context, table::Table& table, table::Flood& flood, mesh::Mesh& mesh,
-           const babel::Speaker& speaker, OnBeaten on_beaten);
+           const babel::Speaker& speaker, const mesh::Borders& borders, OnBeaten on_beaten);
 
   // `seen` is when the phone showed that it is here.
   void begin(const Move& move, Anchor old_router, Mac phone, Time seen);
@@ -50,9 +51,14 @@ class Handover {
   struct Notice {
     Move move;
     std::optional<Anchor> old_router;  // nothing in an answer to ask_installed
-    Mac phone;
-    Time seen;  // at the new router
+    Mac phone;                         // zeros if `old_router` is really a border
+    Time seen;                         // at the new router
     uint8_t hops_left = UINT8_MAX;
+
+    bool for_border() const { return phone == Mac{}; }
+    Notice onward(Anchor toward) const {
+      return {move, toward, phone, seen, static_cast<uint8_t>(hops_left - 1)};
+    }
   };
   struct Waiting {
     Notice notice;
@@ -80,6 +86,9 @@ class Handover {
   void remember_asker(Anchor new_router, Anchor old_router, mesh::NeighbourId neighbour);
   std::optional<mesh::NeighbourId> last_asker(Anchor new_router, Anchor old_router) const;
   void repeat(const Notice& notice, Duration interval);
+  void tell_border(const Notice& notice);
+  bool affords_extra(mesh::NeighbourId neighbour);
+  void send_ahead(const Notice& notice);
   void on_installed(const Notice& notice, Location before);
   void replay(const Notice& notice, std::optional<mesh::NeighbourId> next_hop);
   void pass_on(const Notice& notice, Location before);
@@ -89,12 +98,16 @@ class Handover {
   table::Flood& flood_;
   mesh::Mesh& mesh_;
   const babel::Speaker& speaker_;
+  const mesh::Borders& borders_;
   OnBeaten on_beaten_;
   std::map<Move, Waiting> waiting_;                    // at most kMaxUnderWay
   std::map<Ipv4, Unanswered> unanswered_;              // at most kMaxUnderWay
   std::map<std::pair<Anchor, Anchor>, Asker> askers_;  // by new and old router; at most kMaxUnderWay
   table::Run run_;
   TokenBucket complaints_{20, 20};
+  // A crowd's notices would fill the few links to its border, and Followers serve a crowd better.
+  TokenBucket border_notices_{1, 4};
+  TokenBucket extras_{15, 10};  // any router's notices that go to a border, or ahead
 };
 
 }  // namespace tidemesh::roaming

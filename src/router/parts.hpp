@@ -4,6 +4,7 @@
 #include "leasing/leasing.hpp"
 #include "mesh/borders.hpp"
 #include "mesh/namesakes.hpp"
+#include "roaming/followers.hpp"
 #include "roaming/next_radios.hpp"
 #include "roaming/presence.hpp"
 #include "router/router.hpp"
@@ -50,6 +51,7 @@ class Router::Parts final : babel::Speaker::Listener,
   exits::Exits exits;
   roaming::HostRoutes routes;
   roaming::Handover handover;
+  roaming::Followers followers{context, table, flood, mesh};
   roaming::Presence presence;
   roaming::NextRadios next_radios{context, mesh};
 

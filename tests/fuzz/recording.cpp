@@ -129,6 +129,16 @@ Recording record(Mode mode) {
   mesh.hear(1, arrive(3, 13));
   for (const uint8_t neighbour : {1, 2}) mesh.link(0, neighbour, true);
   mesh.run(1s);
+  // A lost router's trail ends at router 0, which follows its phones.
+  for (const uint8_t number : {3, 4}) mesh.hear(2, arrive(number, 10 + number));
+  for (const uint8_t leaf : {1, 0}) {
+    mesh.link(leaf, 2, false);
+    mesh.run(1s);
+  }
+  mesh.run_until(0, [](const Router& router) { return router.status().routers == 2; });
+  for (const uint8_t number : {3, 4}) mesh.hear(1, arrive(number, 10 + number));
+  for (const uint8_t leaf : {0, 1}) mesh.link(leaf, 2, true);
+  mesh.run_until(0, [](const Router& router) { return router.status().routers == kRouters; });
   // Two phones leave a router that is cut off, so router 0 speaks unasked as a border, and is spoken to.
   for (const uint8_t number : {3, 4}) mesh.hear(6, arrive(number, 10 + number));
   mesh.link(6, 2, false);
