@@ -18,6 +18,13 @@ std::optional<Kernel::Exit> toward(RouterIndex neighbour) {
   return Kernel::Exit{Port::radio, radio_mac(neighbour)};
 }
 
+bool is_syn_ack(const Packet& packet) {
+  constexpr size_t kFlagsAt = 13;
+  constexpr uint8_t kSynAck = 0x12;
+  return packet.protocol == Protocol::tcp && packet.payload.size() > kFlagsAt &&
+         (packet.payload[kFlagsAt] & kSynAck) == kSynAck;
+}
+
 }  // namespace
 
 Kernel::Kernel(RouterIndex index, const Pool& pool, bool uplink, TableWatch& watch, const Tracer& tracer,
@@ -88,11 +95,28 @@ bpf::FlowSet Kernel::read_set(FlowSide side, Ipv4 address) {
 }
 
 bpf::Course Kernel::steer(Ipv4 address, const Packet& packet) {
+  if (role_of(packet) == bpf::Role::opening) ++connections_opened_;
   return sets(FlowSide::hosted)[address].steer(flow_clock(), fingerprint_of(packet), role_of(packet),
-                                               old_ ? old_->steering_ : steering_);
+                                               old_ ? old_->steering_ : steering_, true, address.value);
+}
+
+// The lab's internet is one host, and a phone's port tells its handshakes apart.
+void Kernel::count_answer(const Packet& packet, size_t bytes) {
+  const auto phone = in_pool(packet.v6, packet.destination, packet.destination6);
+  if (!phone) return;
+  bytes_in_ += bytes;
+  provider_.on_answer(phone->value, bytes);
+  if (is_syn_ack(packet))
+    provider_.on_syn_ack(flow_clock(), 0, phone->value ^ Reader(packet.payload).u32() << 16);
+}
+
+ProviderTraffic Kernel::take_provider_traffic() {
+  return bpf::take_traffic(provider_, std::exchange(bytes_in_, 0));
 }
 
 bool Kernel::let_out(Ipv4 address, const Packet& packet) {
+  if (role_of(packet) == bpf::Role::opening)
+    provider_.on_syn(flow_clock(), 0, address.value ^ uint32_t{Reader(packet.payload).u16()} << 16);
   return sets(FlowSide::let_out)[address].let_out(flow_clock(), fingerprint_of(packet), role_of(packet),
                                                   course_of(packet).action == bpf::Course::guess);
 }
@@ -123,7 +147,8 @@ void Kernel::pace(const NextHop& to, uint32_t ns_per_byte) {
 
 Traffic Kernel::traffic(const NextHop& to) {
   const bpf::Outlet& outlet = outlets_[radio_mac(router_of(to.address))];
-  return {outlet.passed, outlet.queued, outlet.dropped, outlet.waited};
+  return {outlet.passed, outlet.queued, outlet.dropped, outlet.waited,
+          static_cast<uint32_t>(outlet.turns.given)};
 }
 
 bpf::Fate Kernel::classify(Time now, Mac neighbour, const Packet& packet, size_t bytes) {
@@ -178,6 +203,9 @@ void Kernel::flush() {
   anchors_.clear();
   routers_.clear();
   steering_ = {};
+  lots_ = {};
+  provider_ = {};
+  bytes_in_ = connections_opened_ = 0;
   prefixes_.clear();
 }
 

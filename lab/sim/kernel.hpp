@@ -37,7 +37,14 @@ class Kernel : public bpf::FlowStore {
   void drop_host(Ipv4 address) override;
   void route_anchor(Anchor anchor, const std::optional<NextHop>& via) override;
   void anchor_router(uint32_t hardware, std::optional<Anchor> anchor) override;
-  void choose_exits(const ExitChoice& choice) override { steering_ = bpf::steering_of(choice); }
+  void choose_exits(const ExitChoice& choice) override {
+    steering_ = bpf::steering_of(choice);
+    bpf::set_lots(steering_, lots_);
+  }
+  void spread_exits(const ExitLots& lots) override { bpf::set_lots(steering_, lots_ = lots); }
+  uint32_t connections_opened() override { return connections_opened_; }
+  ProviderTraffic take_provider_traffic() override;
+  void count_answer(const Packet& packet, size_t bytes);
   std::vector<Ipv4> phones_with_flows(FlowSide side) override;
   void forget_flows(FlowSide side, Ipv4 address) override { sets(side).erase(address); }
   void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) override;
@@ -109,6 +116,10 @@ class Kernel : public bpf::FlowStore {
   const Time& now_;
   std::array<Sets, 2> sets_;  // by FlowSide
   bpf::Steering steering_{};
+  ExitLots lots_;
+  uint32_t connections_opened_ = 0;
+  bpf::ProviderGauge provider_{};
+  uint64_t bytes_in_ = 0;
   boost::unordered_flat_map<uint32_t, Anchor> routers_;  // by lasting id
   std::vector<uint16_t> hosts_;
   std::vector<Ipv4> watched_;

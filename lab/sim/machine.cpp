@@ -266,6 +266,7 @@ void Machine::receive(Time now, Port port, Bytes frame) {
       return;
     return take_from_phone(sender, *packet, frame);
   }
+  if (port == Port::wire) kernel_.count_answer(*packet, frame.size());
   packet->link_scoped() ? listen(port, frame) : forward(port, *packet, frame);
 }
 

@@ -43,6 +43,13 @@ struct ExitChoice {
   bool operator==(const ExitChoice&) const = default;
 };
 
+// Where new TCP connections go. Each phone has one lot, by its address. An empty one means the best exit.
+struct ExitLots {
+  using Family = std::array<std::optional<ExitId>, 32>;
+  std::array<Family, 2> of;  // IPv6, then IPv4
+  bool operator==(const ExitLots&) const = default;
+};
+
 // A phone's packet whose flow was not in its set, and may have begun elsewhere.
 struct UnsurePacket {
   Ipv4 address;  // the phone's, for IPv6 too; or this router's outbound address

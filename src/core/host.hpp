@@ -34,6 +34,14 @@ struct Traffic {
   uint32_t queued = 0;  // those of `passed` that had to wait for the pace
   uint32_t dropped = 0;
   uint32_t waited = 0;  // the sum of each queued byte's wait, in hundredths of a second
+  uint32_t share = 0;   // what one phone that always wanted more would have had
+};
+
+// What has come from a border's provider for phones.
+struct ProviderTraffic {
+  uint64_t bytes = 0;
+  uint32_t phones = 0;                 // roughly how many got long packets
+  std::optional<Duration> least_wait;  // of a handshake, beyond the usual for its server
 };
 
 // A phone that was delivered to here has turned up at another router.
@@ -80,6 +88,9 @@ class Forwarding {
   // Phones' flows, which pass from one daemon to the next. IPv6 flows go under the phone's IPv4 address, and
   // a router's own under its outbound address.
   virtual void choose_exits(const ExitChoice& /*choice*/) {}
+  virtual void spread_exits(const ExitLots& /*lots*/) {}
+  virtual uint32_t connections_opened() { return 0; }  // by hosted phones, to the internet; it wraps
+  virtual ProviderTraffic take_provider_traffic() { return {}; }                 // since the last call
   virtual std::vector<Ipv4> phones_with_flows(FlowSide /*side*/) { return {}; }  // or whose flows have lapsed
   virtual std::vector<Flow> flows(FlowSide /*side*/, Ipv4 /*address*/) { return {}; }
   // Adds or replaces those flows of a hosted phone. Unless `complete`, it may have others.

@@ -55,6 +55,7 @@ enum class Topic : uint8_t {
   let_out,
   orphans,
   orphans_heard,
+  scout,
   // The operator's; docs/admin.md lists their formats.
   parcel = 96,
   receipt,

@@ -1,5 +1,7 @@
 #include "mesh/courier.hpp"
 
+#include "mesh/scout.hpp"
+
 namespace tidemesh::mesh {
 namespace {
 
@@ -23,6 +25,12 @@ void Courier::forward(Ends ends, uint8_t hops, Bytes payload) {
   const auto to = anchors_.find(ends.to);
   const auto via = to ? routes_.next_hop(*to) : std::nullopt;
   if (!via || hops == kHopLimit || payload.size() > kMaxPayload) return context_.count("mesh.routed_dropped");
+  Buffer noted;
+  Reader in(payload);
+  if (const auto any = decode<std::variant<Scout>>(static_cast<Topic>(in.u8()), in)) {
+    const auto& [returning, so_far] = std::get<Scout>(*any);
+    payload = noted = encode(Scout{returning, so_far.then(pacer_.meter(*via).room())});
+  }
   Bundle& bundle = bundles_.at(*via);
   const size_t room = babel::longest_message(context_.settings) - kBundleHeader;
   if (bundle.bytes + Letter::kMaxHeader + payload.size() > room) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mesh/messages.hpp"
+#include "mesh/pacer.hpp"
 #include "mesh/routes.hpp"
 
 namespace tidemesh::mesh {
@@ -9,9 +10,14 @@ namespace tidemesh::mesh {
 // link they wait a few milliseconds and travel together.
 class Courier {
  public:
-  Courier(Context& context, Links& links, const Anchors& anchors, const Routes& routes,
+  Courier(Context& context, Links& links, const Anchors& anchors, const Routes& routes, const Pacer& pacer,
           Mesh::Listener& listener)
-      : context_(context), links_(links), anchors_(anchors), routes_(routes), listener_(listener) {}
+      : context_(context),
+        links_(links),
+        anchors_(anchors),
+        routes_(routes),
+        pacer_(pacer),
+        listener_(listener) {}
 
   void add(NeighbourId neighbour, RouterId id);
   void remove(NeighbourId neighbour) { bundles_.erase(neighbour); }
@@ -43,6 +49,7 @@ class Courier {
   Links& links_;
   const Anchors& anchors_;
   const Routes& routes_;
+  const Pacer& pacer_;
   Mesh::Listener& listener_;
   ByNeighbour<Bundle> bundles_;
   bool waiting_ = false;

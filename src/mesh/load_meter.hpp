@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <tuple>
 
@@ -24,6 +25,14 @@ struct LinkLoad {
   auto fields() { return std::tie(kbps, percent, wait_ms, dropped_permille); }
 };
 
+// What one more phone that downloads would get, on a link or on the whole of a way.
+struct Room {
+  uint32_t kbps = 10'000'000;
+  bool full = false;  // it would be at others' cost
+  Room then(Room next) const { return {std::min(kbps, next.kbps), full || next.full}; }
+  auto fields() { return std::tie(kbps, full); }
+};
+
 // All that the operator's tools know of a link's queues. Whatever paces the link feeds it, so it has no
 // timer.
 class LoadMeter {
@@ -38,12 +47,15 @@ class LoadMeter {
     double allowed = 0;  // by the pace
     uint64_t sent = 0;
     uint64_t dropped = 0;
-    double waited = 0;  // the sum of the seconds that each sent byte waited
+    double waited = 0;   // the sum of the seconds that each sent byte waited
+    uint64_t share = 0;  // as Traffic::share
   };
 
   void add(const Sample& sample);
   // Over the last one to two windows.
   LinkLoad lately() const;
+  // Over about the last half second.
+  Room room() const;
   // Since the link came up.
   const Sample& total() const { return total_; }
 
@@ -51,6 +63,10 @@ class LoadMeter {
   Sample total_;
   Sample last_window_;
   Sample this_window_;
+  // In kbit/s, smoothed.
+  double pace_ = 0;
+  double sent_ = 0;
+  double share_ = 0;
 };
 
 }  // namespace tidemesh::mesh

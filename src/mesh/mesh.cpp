@@ -39,8 +39,8 @@ class Mesh::Parts {
         routes(context, speaker, anchors, publisher, listener),
         outbox(context, links),
         batcher(context, links, outbox, publisher, listener),
-        courier(context, links, anchors, routes, listener),
         pacer(context, speaker, links),
+        courier(context, links, anchors, routes, pacer, listener),
         paths(context, speaker, links, routes),
         speaker_(speaker) {
     speaker_.expect_routine_until(context.started + kStarting);
@@ -68,8 +68,8 @@ class Mesh::Parts {
   Routes routes;
   Outbox outbox;
   Batcher batcher;
-  Courier courier;
   Pacer pacer;
+  Courier courier;
   PathTimer paths;
   std::map<NeighbourId, Session> sessions;
   std::map<NeighbourId, Time> lagging_until;     // outlives a session that breaks

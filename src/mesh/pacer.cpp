@@ -106,7 +106,8 @@ void Pacer::measure(Pace& pace, const Traffic& traffic) const {
                   .allowed = span / 1ns / pace.ns_per_byte,
                   .sent = sent,
                   .dropped = traffic.dropped - pace.seen.dropped,
-                  .waited = (traffic.waited - pace.seen.waited) / 100.0 + sent * 1e-6 * (in_radio / 1us)});
+                  .waited = (traffic.waited - pace.seen.waited) / 100.0 + sent * 1e-6 * (in_radio / 1us),
+                  .share = traffic.share - pace.seen.share});
 }
 
 void Pacer::look(NeighbourId neighbour, Pace& pace) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "admin/admin.hpp"
+#include "exits/balancer.hpp"
 #include "leasing/leasing.hpp"
 #include "mesh/borders.hpp"
 #include "mesh/namesakes.hpp"
@@ -49,6 +50,7 @@ class Router::Parts final : babel::Speaker::Listener,
   leasing::Leasing leases;
 
   exits::Exits exits;
+  exits::Balancer balancer{context, mesh, borders};
   roaming::HostRoutes routes;
   roaming::Handover handover;
   roaming::Followers followers{context, table, flood, mesh};

@@ -114,6 +114,13 @@ INLINE void allow_reset(__sk_buff* frame, const Packet& packet, __u32 fingerprin
   if (packet.wrapping.has(kExit) || tables.steering.wraps == 0) store(frame, ETH_ALEN, swapped(kMayReset));
 }
 
+VERIFIED_ONCE int time_handshake(__u32 server, __u32 fingerprint, bool answer) {
+  const auto now = helper<BPF_FUNC_ktime_get_ns, __u64>();
+  answer ? tables.provider.on_syn_ack(now, server, fingerprint)
+         : tables.provider.on_syn(now, server, fingerprint);
+  return 0;
+}
+
 // Records the flow, so that its phone's next router can find it. False if the packet is a wrong guess.
 INLINE bool may_let_out(__sk_buff* frame, const Packet& packet) {
   const __u32 owner = owner_of(packet, packet.source);
@@ -123,6 +130,7 @@ INLINE bool may_let_out(__sk_buff* frame, const Packet& packet) {
   const bool guess = packet.wrapping.has(Wrapping::kGuess);
   const Passage passage = let_flow_out(owner, flow.fingerprint, flow.role, guess);
   if (!guess && passage == Passage::after_pause) allow_reset(frame, packet, flow.fingerprint);
+  if (flow.role == Role::opening) time_handshake(packet.destination.words[3], flow.fingerprint, false);
   return passage != Passage::refused;
 }
 
@@ -131,6 +139,9 @@ INLINE bool may_let_out(__sk_buff* frame, const Packet& packet) {
 INLINE void count_answer(__sk_buff* frame, const Packet& packet) {
   if (tables.uplink == 0 || frame->ingress_ifindex != tables.uplink) return;
   __sync_fetch_and_add(&tables.bytes_in, frame->len - ETH_HLEN);
+  tables.provider.on_answer(index_of(packet, packet.destination), frame->len);
+  if (is_syn_ack(frame, packet))
+    time_handshake(packet.source.words[3], fingerprint_of_answer(frame, packet), true);
   if (!packet.is_icmp_error(frame) && is_internet(reach_of(packet.source)))
     __sync_fetch_and_add(packet.v6 ? &tables.replies[0] : &tables.replies[1], 1);
 }

@@ -43,6 +43,12 @@ INLINE Role role_of(__sk_buff* frame, const Packet& packet, __u16 far_port) {
   return (flags & (kSyn | kAck)) == kSyn ? Role::opening : Role::middle;
 }
 
+INLINE bool is_syn_ack(__sk_buff* frame, const Packet& packet) {
+  __u8 flags = 0;
+  return packet.protocol == IPPROTO_TCP && frame->len < ProviderGauge::kLongPacket &&
+         load(frame, packet.payload + kTcpFlagsAt, flags) && (flags & (kSyn | kAck)) == (kSyn | kAck);
+}
+
 // Only a packet's first fragment has ports, so that is noted for the others. One that comes before it is in
 // no flow.
 INLINE FlowOfPacket flow_of(__sk_buff* frame, const Packet& packet, __u32 owner) {

@@ -1,7 +1,11 @@
 #pragma once
 
+#include <atomic>
+#include <utility>
+
 #include "core/host.hpp"
 #include "linux/bpf/flows.hpp"
+#include "linux/bpf/provider_gauge.hpp"
 
 namespace tidemesh::bpf {
 
@@ -14,6 +18,20 @@ inline Steering steering_of(const ExitChoice& choice) {
           choice.wraps ? 1U : 0U,
           choice.holds ? 1U : 0U,
           exit_code(choice.last)};
+}
+inline void set_lots(Steering& steering, const ExitLots& lots) {
+  static_assert(ExitLots::Family().size() == 1 << Steering::kLotBits);
+  for (const int family : {0, 1}) {
+    for (size_t lot = 0; const std::optional<ExitId> exit : lots.of.at(family))
+      std::atomic_ref(steering.lots[family][lot++]) = exit_code(exit);
+  }
+}
+
+inline ProviderTraffic take_traffic(ProviderGauge& gauge, uint64_t bytes) {
+  ProviderTraffic traffic{bytes};
+  for (__u8& served : gauge.served) traffic.phones += std::exchange(served, 0);
+  if (const __u32 wait = std::atomic_ref(gauge.least_wait).exchange(0)) traffic.least_wait = 1us * wait;
+  return traffic;
 }
 
 // Turns the core's flows into FlowSets and back, for the daemon and the simulator. Each keeps the sets in its

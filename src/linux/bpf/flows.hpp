@@ -11,10 +11,19 @@ inline constexpr __u32 kExit = 1 << 24;
 
 // What the daemon has decided for all phones. Zeros send everything by the default route.
 struct Steering {
-  __u32 best[2];  // the exit for a new connection: IPv6, then IPv4
-  __u32 wraps;    // 0 while there is no other exit to mistake for the right one
-  __u32 holds;    // an unsure packet goes only to the daemon
-  __u32 last;     // where IPv4 flows go while they have no exit
+  static constexpr int kLotBits = 5;
+
+  __u32 best[2];                 // the exit for a new connection: IPv6, then IPv4
+  __u32 wraps;                   // 0 while there is no other exit to mistake for the right one
+  __u32 holds;                   // an unsure packet goes only to the daemon
+  __u32 last;                    // where IPv4 flows go while they have no exit
+  __u32 lots[2][1 << kLotBits];  // as ExitLots
+
+  // All of a phone's connections draw the same, so that many get it no more shares than one.
+  __attribute__((always_inline)) __u32 draw(__u32 family, __u32 phone) const {
+    const __u32 exit = lots[family][opaque(scattered(phone) >> (64 - kLotBits)) % (1 << kLotBits)];
+    return exit != 0 ? exit : best[family];
+  }
 };
 
 // What a packet shows of its connection.
@@ -95,8 +104,10 @@ struct FlowSet {
 
   // At the phone's router. A caller that cannot answer for an ended flow leaves it to one that can.
   __attribute__((always_inline)) Course steer(__u64 now, __u32 fingerprint, Role role,
-                                              const Steering& steering, bool answers = true) {
-    const __u32 best = steering.best[fingerprint & kFlowIsV4];
+                                              const Steering& steering, bool answers = true,
+                                              __u32 phone = 0) {
+    const __u32 family = fingerprint & kFlowIsV4;
+    const __u32 best = role == Role::opening ? steering.draw(family, phone) : steering.best[family];
     const bool wraps = steering.wraps != 0;
     if (role == Role::query) return {Course::send, wraps ? best : 0};
     const __u32 beat = beat_of(now);

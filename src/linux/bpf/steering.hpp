@@ -29,9 +29,11 @@ VERIFIED_ONCE bool note_ends(__u32 owner, __u32 fingerprint, __u32 peer, __u32 p
 
 // Gives a Course. With no room for a set, the flow is not recorded.
 VERIFIED_ONCE __u64 steer_flow(__u32 owner, __u32 fingerprint, Role role, bool at_hub) {
+  if (role == Role::opening) ++tables.connections_opened;
   FlowSet* set = find_or_add(&hosted_flows, owner);
-  const Course course = set != nullptr ? set->steer(flow_clock(), fingerprint, role, tables.steering, at_hub)
-                                       : tables.no_flows.steer(0, fingerprint, Role::query, tables.steering);
+  const Course course = set != nullptr
+                            ? set->steer(flow_clock(), fingerprint, role, tables.steering, at_hub, owner)
+                            : tables.no_flows.steer(0, fingerprint, Role::query, tables.steering);
   return __builtin_bit_cast(__u64, course);
 }
 

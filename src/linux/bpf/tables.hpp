@@ -4,6 +4,7 @@
 #include "linux/bpf/flows.hpp"
 #include "linux/bpf/garden_table.hpp"
 #include "linux/bpf/outlet.hpp"
+#include "linux/bpf/provider_gauge.hpp"
 #include "linux/bpf/watch.hpp"
 #include "linux/bpf/window.hpp"
 
@@ -197,6 +198,8 @@ struct Tables {
   // Of the packets that this border has let out, and has taken from the uplink.
   __u64 bytes_out;
   __u64 bytes_in;
+  __u32 connections_opened;
+  ProviderGauge provider;
   Hop hops[kHops];  // the first stays empty
   Outlet outlets[kHops];
   Usage usage;

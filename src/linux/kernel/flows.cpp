@@ -62,6 +62,16 @@ void KernelFlows::choose_exits(const ExitChoice& choice) {
   publish(steering.last, wanted.last);
 }
 
+void KernelFlows::spread_exits(const ExitLots& lots) { bpf::set_lots(programs_.tables().steering, lots); }
+
+uint32_t KernelFlows::connections_opened() { return std::atomic_ref(programs_.tables().connections_opened); }
+
+ProviderTraffic KernelFlows::take_provider_traffic() {
+  bpf::Tables& tables = programs_.tables();
+  const uint64_t before = std::exchange(bytes_taken_, tables.bytes_in);
+  return bpf::take_traffic(tables.provider, bytes_taken_ - before);
+}
+
 // The programs remove no set, so the listing cannot lose its place.
 std::vector<Ipv4> KernelFlows::phones_with_flows(FlowSide side) {
   std::vector<Ipv4> found;

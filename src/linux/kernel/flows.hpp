@@ -10,6 +10,9 @@ namespace tidemesh::os {
 class KernelFlows : public bpf::FlowStore {
  public:
   void choose_exits(const ExitChoice& choice) final;
+  void spread_exits(const ExitLots& lots) final;
+  uint32_t connections_opened() final;
+  ProviderTraffic take_provider_traffic() final;
   std::vector<Ipv4> phones_with_flows(FlowSide side) final;
   void forget_flows(FlowSide side, Ipv4 address) final;
   // For a border as it starts.
@@ -32,6 +35,7 @@ class KernelFlows : public bpf::FlowStore {
   Prodder prodder_{programs_};
   std::optional<LastFlows> last_;
   std::vector<Ipv4> last_hosted_;
+  uint64_t bytes_taken_ = 0;
 };
 
 }  // namespace tidemesh::os

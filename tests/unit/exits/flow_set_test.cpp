@@ -47,6 +47,18 @@ TEST_F(PhonesFlows, KeepTheirExitsWhileNewOnesTakeTheBest) {
   EXPECT_EQ(send(udp(2)).exit, kEast);
 }
 
+TEST_F(PhonesFlows, FollowThePhonesLotOnlyIfTheyAreNewTcpConnections) {
+  send(tcp(1), Role::opening);
+  for (__u32& lot : steering_.lots[1]) lot = kEast;
+  EXPECT_EQ(send(tcp(1), Role::opening).exit, kWest);
+  EXPECT_EQ(send(udp(1)).exit, kWest);
+  EXPECT_EQ(send(udp(2), Role::query).exit, kWest);
+  EXPECT_EQ(send(tcp(2), Role::opening).exit, kEast);
+  for (__u32& lot : steering_.lots[1]) lot = 0;
+  EXPECT_EQ(send(tcp(2)).exit, kEast);
+  EXPECT_EQ(send(tcp(3), Role::opening).exit, kWest);
+}
+
 TEST_F(PhonesFlows, AreOnlyGuessedIfTheyMayHaveBegunElsewhere) {
   EXPECT_EQ(send(tcp(1)).action, Course::guess);
   EXPECT_EQ(send(udp(1)).action, Course::send);
