@@ -56,3 +56,26 @@ With `--channel-kbps 6000` the total stays the same on average, and single seeds
 | 4, 2, 1 | 2,460; 7 | 2,785; 14 | 3,480; 14 | 3,064; 11 | 3,676; 18 | 3,093; 13 |
 | **6, 4, 1** | 2,856; 10 | 2,811; 14 | 3,197; 12 | 2,777; 11 | 3,580; 17 | 3,044; 13 |
 | 6, 4, 4 | 3,083; 10 | 2,697; 14 | 3,388; 13 | 2,837; 10 | 3,689; 18 | 3,139; 13 |
+
+## The whole crowd
+
+With all 15,000 phones, simulated, one run each. The weights were chosen on these seeds, so they are not fresh. Every promise held in the three new rows.
+Cells are the total, the median phone, and the p99 of every roam's gap in ms.
+
+| | 3601 | 3602 | 3603 | 3604 | 3605 |
+|---|---|---|---|---|---|
+| [0.4.0](crowd-capacity.md), with no uploads or NAT | 3,549; 1.5; 39 | 6,065; 22; 34 | 6,974; 18; 46 | 4,252; 6; 24 | 8,684; 16; 52 |
+| Shares by phone (375bfe42) | 4,307; 12; 109 | 7,548; 41; 50 | 8,376; 35; 58 | 5,119; 19; 48 | 10,130; 49; 44 |
+| And borders by load | 5,050; 17; 105 | 8,308; 42; 39 | 10,808; 50; 74 | 5,344; 18; 49 | 12,512; 64; 49 |
+| And the windows of b0c51c19 | 6,704; 30; 103 | 8,083; 41; 42 | 10,372; 54; 62 | 5,516; 24; 58 | 13,586; 71; 45 |
+| The optimum | 26,407; 54 | 19,259; 115 | 35,366; 138 | 10,063; 52 | 25,452; 152 |
+
+Alone, borders by load gave 1.17 times the total and 1.2 times the median, where a model had promised 1.6 and 2.1. Control traffic grew by 4 to 11%.
+The last row has 1.5 times 0.4.0's total, which misses the target of 2.3. Its median phone meets the target of 3.5 times on three seeds, and has 36 to 56% of the optimum.
+A phone with 32 connections got 2.1 times its neighbours both before and after, and 2.3 times in the last row.
+
+## What is left
+
+The guess, which was not tested, is that the ways from several borders meet on the last links before the crowd. Then only second paths can help.
+A second feasible next hop is not enough for those. A router installs a phone's new location once its one next hop has it, so another neighbour may still send the packet back.
+Packets on a second path would have to name the router that they are for.
