@@ -9,4 +9,11 @@ inline void prefetch_memory(const void* address) {
   asm volatile("");
 }
 
+// For a small one, which may yet lie across two cache lines.
+template <typename T>
+void prefetch_object(const T& object) {
+  prefetch_memory(&object);
+  prefetch_memory(reinterpret_cast<const char*>(&object) + sizeof(T) - 1);
+}
+
 }  // namespace tidemesh

@@ -64,6 +64,8 @@ class Forwarding {
   virtual void deliver_host(Ipv4 address, Mac phone) = 0;  // also lets that phone send from the address
   virtual void anchor_host(Ipv4 address, Anchor anchor) = 0;
   virtual void drop_host(Ipv4 address) = 0;
+  // A hint that one of them is about to be called.
+  virtual void prefetch_host(Ipv4 /*address*/) const {}
 
   virtual void route_anchor(Anchor anchor, const std::optional<NextHop>& via) = 0;
 

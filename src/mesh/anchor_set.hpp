@@ -12,6 +12,10 @@ class AnchorSet {
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
   Anchor least() const { return bits_.find_first(); }
+  // The least that is not below `first`, or kMaxAnchors.
+  Anchor least_from(Anchor first) const {
+    return std::min<size_t>(first == 0 ? bits_.find_first() : bits_.find_next(first - 1), kMaxAnchors);
+  }
 
   void insert(Anchor anchor) {
     if (anchor >= bits_.size()) bits_.resize(anchor + 1);

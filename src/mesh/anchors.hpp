@@ -49,9 +49,15 @@ class Anchors {
 
 // Tables that are indexed by anchor grow on demand, in small steps, since there are many of them.
 template <typename T>
-T& grown_to(std::vector<T>& table, Anchor anchor) {
+[[gnu::noinline]] void grow_to(std::vector<T>& table, Anchor anchor) {
   if (anchor >= table.capacity()) table.reserve(anchor + anchor / 8 + 16);
-  if (anchor >= table.size()) table.resize(anchor + 1);
+  table.resize(anchor + 1);
+}
+
+template <typename T>
+T& grown_to(std::vector<T>& table, Anchor anchor) {
+  if (anchor >= table.size()) [[unlikely]]
+    grow_to(table, anchor);
   return table[anchor];
 }
 

@@ -365,6 +365,10 @@ std::optional<Anchor> Mesh::ours(NeighbourId neighbour, uint32_t theirs) const {
   return session == parts_->sessions.end() ? std::nullopt : session->second.translate(theirs);
 }
 
+std::span<const Anchor> Mesh::dictionary(NeighbourId neighbour) const {
+  return parts_->sessions.at(neighbour).dictionary();
+}
+
 std::optional<Anchor> Mesh::theirs(NeighbourId neighbour, Anchor ours) const {
   return parts_->sessions.at(neighbour).name_of(ours);
 }

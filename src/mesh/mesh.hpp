@@ -100,6 +100,8 @@ class Mesh {
   // These turn a neighbour's number into this router's, and back. Nothing if the row is still to come.
   std::optional<Anchor> ours(NeighbourId neighbour, uint32_t theirs) const;
   std::optional<Anchor> theirs(NeighbourId neighbour, Anchor ours) const;
+  // All of ours(), by the neighbour's number, with kMaxAnchors for nothing. It lasts until the next row.
+  std::span<const Anchor> dictionary(NeighbourId neighbour) const;
 
   std::optional<NeighbourId> next_hop(Anchor anchor) const;
   uint32_t metric(Anchor anchor) const;  // through the next hop, or 0 with none

@@ -27,12 +27,12 @@ Session::Session(const Shared& shared, NeighbourId neighbour, RouterId id, bool 
       hurried_(hurried) {}
 
 std::optional<Anchor> Session::translate(uint32_t theirs) const {
-  if (theirs >= dictionary_.size() || dictionary_[theirs].ours == kMaxAnchors) return std::nullopt;
-  return dictionary_[theirs].ours;
+  if (theirs >= dictionary_.size() || dictionary_[theirs] == kMaxAnchors) return std::nullopt;
+  return dictionary_[theirs];
 }
 
 std::optional<Anchor> Session::name_of(Anchor ours) const {
-  const auto found = std::ranges::find(dictionary_, ours, &Word::ours);
+  const auto found = std::ranges::find(dictionary_, ours);
   return found == dictionary_.end() ? std::nullopt : std::optional<Anchor>(found - dictionary_.begin());
 }
 
@@ -168,7 +168,8 @@ void Session::define(const Entry& entry) {
   undefine(entry.anchor);
   const auto anchor = shared_.anchors.intern(entry.id);
   if (!anchor) return;
-  grown_to(dictionary_, entry.anchor).ours = *anchor;
+  while (dictionary_.size() <= entry.anchor) grown_to(dictionary_, dictionary_.size()) = kMaxAnchors;
+  dictionary_[entry.anchor] = *anchor;
   shared_.anchors.hold(*anchor);
   Reader row(entry.row);
   shared_.listener.read_row(neighbour_, *anchor, row);
@@ -185,7 +186,7 @@ void Session::undefine(Anchor theirs) {
   if (!anchor) return;
   shared_.routes.on_update(neighbour_, *anchor, {});
   shared_.anchors.release(*anchor);
-  dictionary_[theirs] = {};
+  dictionary_[theirs] = kMaxAnchors;
   shared_.listener.on_row_withdrawn(neighbour_, *anchor);
 }
 

@@ -30,6 +30,7 @@ class Session {
   // How long the neighbour takes the district to be, as a metric.
   uint16_t span() const { return span_; }
   std::optional<Anchor> translate(uint32_t theirs) const;
+  std::span<const Anchor> dictionary() const { return dictionary_; }
   std::optional<Anchor> name_of(Anchor ours) const;
 
   void on_message(const Batch& batch);
@@ -66,10 +67,6 @@ class Session {
     Buffer entries;
   };
 
-  struct Word {
-    Anchor ours = kMaxAnchors;
-  };
-
   void expect(Sequence end);
   void deliver();
   void apply_page(const KeptPage& page);
@@ -85,7 +82,7 @@ class Session {
   Shared shared_;
   NeighbourId neighbour_;
   RouterId id_;
-  std::vector<Word> dictionary_;
+  std::vector<Anchor> dictionary_;
   std::optional<Inbox> inbox_;    // from the first page on
   std::optional<KeptPage> page_;  // waiting for the stream to reach it
   uint16_t cursor_ = 0;

@@ -59,7 +59,7 @@ void HostRoutes::on_moved(Ipv4 address, Location after) {
   provisional_.erase(address);
   if (!after.known()) return context_.host.forwarding().drop_host(address);
   // With no next hop, it came from any neighbour, so the one that a trail leads to may lack it.
-  if (mesh_.has_trail(after.anchor)) {
+  if (!flood_.next_hop(after.anchor) && mesh_.has_trail(after.anchor)) {
     off_trail_.emplace(address, after.anchor);
     off_trail_by_anchor_.emplace(after.anchor, address);
     return context_.host.forwarding().drop_host(address);

@@ -203,7 +203,7 @@ void CatchUp::take(NeighbourId neighbour, const Pulled& pulled) {
   const Codec codec = table_.start_reading(in);
   for (RunReader reader(codec, in); !reader.empty();) {
     const auto origin = mesh_.ours(neighbour, reader.read_name().origin);
-    const bool whole = reader.read(run_, std::nullopt, &table_.claims());
+    const bool whole = reader.read(run_, &table_.claims());
     if (!reader.ok() || !origin) continue;
     if (!whole && brief_failed_.insert(*origin).second) context_.count("brief_pulls_failed");
     if (run_.lane != kLocations && !run_.records.empty()) last_pulled_claims_ = context_.now;

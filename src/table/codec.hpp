@@ -64,6 +64,8 @@ class Codec {
   Stamp reading_;
   Era era_;
   int address_bits_;
+  uint32_t first_leasable_ = pool_.index(pool_.first_leasable());
+  uint32_t leasable_count_ = pool_.leasable_count();
 };
 
 }  // namespace tidemesh::table

@@ -1,14 +1,18 @@
 #pragma once
 
-#include <boost/container/flat_set.hpp>
 #include <map>
 
+#include "babel/per_neighbour.hpp"
+#include "mesh/anchor_set.hpp"
+#include "table/heard.hpp"
 #include "table/runs.hpp"
 #include "table/table.hpp"
 #include "table/usurpers.hpp"
 #include "table/vouching.hpp"
 
 namespace tidemesh::table {
+
+using mesh::NeighbourId;
 
 // Passes each log on to the neighbours as it grows, and keeps track of how far they have got.
 //
@@ -47,15 +51,19 @@ class Flood {
   void take_pulled(NeighbourId neighbour, Anchor origin, const Run& run);
 
   const std::vector<NeighbourId>& neighbours() const { return open_; }
+  // The mesh's, from a copy that is small enough to stay in the cache.
+  std::optional<NeighbourId> next_hop(Anchor anchor) const {
+    return anchor < next_hops_.size() ? next_hops_[anchor] : std::nullopt;
+  }
   // Whether a new neighbour may be about to show that this router is behind.
   bool joining() const { return mesh_.joining(); }
   bool meeting() const { return mesh_.meeting(); }
   // For routers that have begun to flood their disks, and whose end marks have not come. They may have died.
   Time disks_awaited_until() const;
-  Mark heard(NeighbourId neighbour, LogId log) const;
-  Mark vouched(NeighbourId neighbour, Anchor origin) const { return vouching_.by(neighbour, origin); }
+  Mark heard(NeighbourId neighbour, LogId log) const { return heard_[neighbour].mark(log); }
+  Mark vouched(NeighbourId neighbour, Anchor origin) const { return heard_[neighbour].vouched(origin); }
   // The neighbour has every location that is in force here, up to `mark`.
-  void on_agreed(NeighbourId neighbour, Anchor origin, Mark mark) { vouching_.note(neighbour, origin, mark); }
+  void on_agreed(NeighbourId neighbour, Anchor origin, Mark mark) { heard_[neighbour].vouch(origin, mark); }
   // Where a pull from that neighbour would start.
   Mark wanted_from(NeighbourId neighbour, LogId log) const;
   // Whether that neighbour has something of the log that is wanted, and may be the source of it.
@@ -76,12 +84,13 @@ class Flood {
     bool healed = false;  // and the neighbours are still to be told, by a bare mark
   };
 
-  struct Heard {
-    Marks marks{};
-    Marks streamed{};  // without what came by unicast
+  // A run of a batch that may be taken from its sender. Its head has this router's anchor, and a true `from`.
+  struct Offered {
+    const RunHead* head;
+    size_t first;  // of its records
   };
   struct Queue {
-    boost::container::flat_set<Anchor> origins;
+    mesh::AnchorSet origins;
     Anchor resume = kSelf;
   };
   struct Recheck {
@@ -91,7 +100,9 @@ class Flood {
   };
 
   bool usable(NeighbourId neighbour, LogId log) const;
-  void note(NeighbourId neighbour, Anchor origin, const Run& run);
+  void translate(NeighbourId neighbour, Runs& runs) const;
+  void prefetch(const Runs& runs, std::span<const Offered> offered) const;
+  void take(NeighbourId neighbour, const Runs& runs, const Offered& offered);
   void note_shown(NeighbourId neighbour, Anchor origin, const Run& run);
   void queue(LogId log);
   bool first_of_its_lease(Ipv4 address, Location before) const;
@@ -105,9 +116,10 @@ class Flood {
   mesh::Mesh& mesh_;
   OnBehind on_behind_;
   std::vector<NeighbourId> open_;
-  babel::PerNeighbour<Time> opened_{};             // or resumed
-  babel::PerNeighbour<std::vector<Heard>> heard_;  // by anchor
-  std::vector<Progress> progress_;                 // by anchor
+  babel::PerNeighbour<Time> opened_{};  // or resumed
+  babel::PerNeighbour<Heard> heard_;
+  std::vector<std::optional<NeighbourId>> next_hops_;  // by anchor
+  std::vector<Progress> progress_;                     // by anchor
   std::array<Queue, kLanes.size()> queues_;
   std::array<Lane, kLanes.size()> order_ = kClaimsFirst;  // in the next batch
   Vouching vouching_;

@@ -30,6 +30,18 @@ class Log {
   bool empty() const { return words_.empty(); }
   // The first `limit` entries after the mark. This takes time for all that are after it.
   Entries after(Mark mark, size_t limit = SIZE_MAX) const;
+  // Whether every record after the mark has a plain entry that passes `test`. It is shown the last one first.
+  template <typename Test>
+  bool all_back_to(Mark mark, Test test) const {
+    if (last_.seq != mark_ || mark_ - mark > words_.size()) return false;
+    Step at = last_;
+    for (auto word = words_.rbegin(); at.seq > mark; ++word) {
+      const bool plain = word->distance == 1 && (word + 1 == words_.rend() || word[1].distance != 0);
+      if (!plain || !test(Entry{at.seq, word->index, at.version})) return false;
+      at = {at.seq - 1, at.version - word->rise};
+    }
+    return true;
+  }
   // These two need an entry.
   uint32_t last_index() const { return words_.back().index; }
   void prefetch_last() const { prefetch_memory(&words_.back()); }

@@ -25,9 +25,6 @@ uint8_t flags_of(const Claim& claim, const Claims* shared) {
   return flags | (claim.renewed != claim.generation ? kRenewed : 0);
 }
 
-// The two ends of a stretch of `count` records differ in this bit, so it tells one from the other.
-bool telling_bit(Mark mark, uint32_t count) { return (mark >> std::countr_zero(count) & 1) != 0; }
-
 // A checksum of what the brief records of a run left out.
 class Names {
  public:
@@ -80,12 +77,12 @@ void RunWriter::write_sighting(Ipv4 address, Stamp stamp) {
   bits_.number(stamp - last, forecast_.rise);
 }
 
-Run::Record RunReader::read_sighting() {
-  const Ipv4 address = codec_->pool_.at(bits_.take(codec_->address_bits_));
-  if (!codec_->pool_.leasable(address)) bits_.fail();
+Log::Entry RunReader::read_sighting() {
+  const uint32_t index = bits_.take(codec_->address_bits_);
+  if (index - codec_->first_leasable_ >= codec_->leasable_count_) bits_.fail();
   Stamp& stamp = forecast_.stamp;
   stamp = stamp == 0 ? codec_->reading_ - bits_.number(forecast_.age) : stamp + bits_.number(forecast_.rise);
-  return {.address = address, .version = checked(stamp)};
+  return {.index = index, .version = checked(stamp)};
 }
 
 Stamp RunReader::checked(Stamp stamp) {
@@ -140,7 +137,7 @@ Reading RunReader::read_deadline(Stamp renewed) {
   return {forecast_.era, checked(renewed + forecast_.true_term)};
 }
 
-Claim RunReader::read_claim(const Run::Record& sighting) {
+Claim RunReader::read_claim(const Log::Entry& sighting) {
   read_kind();
   const uint8_t flags = forecast_.flags;
   forecast_.term += unzigzag(bits_.number(forecast_.term_change));
@@ -148,7 +145,7 @@ Claim RunReader::read_claim(const Run::Record& sighting) {
   // once.
   const Time now = std::chrono::floor<std::chrono::milliseconds>(codec_->now_);
   Claim claim{.until = now + Ticks(sighting.version + forecast_.term - codec_->reading_),
-              .address = sighting.address,
+              .address = codec_->pool_.at(sighting.index),
               .generation = sighting.version,
               .renewed = sighting.version,
               .state = static_cast<Claim::State>(flags & kStateMask),
@@ -222,57 +219,101 @@ std::optional<Mark> RunWriter::write(Anchor origin, const Run& run, Options opti
   }
 }
 
-bool RunReader::read_records(Run& run, uint32_t count, bool skips, bool tags, const Claims* shared) {
-  const auto advance = [&](uint64_t distance) {
-    if (__builtin_add_overflow(run.to, distance, &run.to)) bits_.fail();
-  };
-  forecast_.stamp = 0;
-  Names names;
-  for (; count > 0 && bits_.ok(); --count) {
-    advance(uint64_t{1} + (skips ? bits_.number(forecast_.skipped) : 0));
-    Run::Record& record = run.records.emplace_back(read_sighting());
-    record.seq = run.to;
-    if (run.lane == kLocations) {
-      if (tags && bits_.bit()) record.phone = bits_.take(kPhoneTagBits);
-      continue;
-    }
-    record.claim = read_claim(record);
-    if ((forecast_.flags & kBrief) == 0) continue;
-    if (const auto known = shared != nullptr && ok() ? shared->youngest(record.address) : std::nullopt) {
-      record.claim.phone = known->phone;
-      record.claim.generation = known->generation;
-      record.claim.nonce = known->nonce;
-    }
-    names.add(record.claim);
+// It is filled in where it will stay, since to copy what was just written in small pieces stalls the
+// processor.
+void RunReader::read_head(RunHead& head) {
+  head.log = {static_cast<Anchor>(forecast_.after - 1), forecast_.lane};
+  head.follows = !bits_.bit();
+  if (head.follows) {
+    head.count = std::max(bits_.number(forecast_.count) + 1, 1U);
+    head.from = bits_.take(1);
+  } else {
+    head.from = bits_.number(forecast_.from);
+    head.count = bits_.number(forecast_.count);
+    head.skips = bits_.bit();
+    head.vouched = head.count == 0 && !head.skips && bits_.bit();
+    head.tags = head.log.lane == kLocations && head.count > 0 && bits_.bit();
   }
-  if (skips) advance(bits_.number(forecast_.skipped));
+  forecast_.stamp = 0;
+}
+
+// Past whatever is skipped here, and that many records.
+void RunReader::advance(RunHead& head, uint32_t records) {
+  const uint64_t distance = uint64_t{records} + (head.skips ? bits_.number(forecast_.skipped) : 0);
+  if (__builtin_add_overflow(head.length, distance, &head.length)) bits_.fail();
+}
+
+template <typename Take>
+void RunReader::read_locations(RunHead& head, Take take) {
+  for (uint32_t left = head.count; left > 0 && bits_.ok(); --left) {
+    advance(head, 1);
+    const Log::Entry sighting = read_sighting();
+    const PhoneTag phone = head.tags && bits_.bit() ? bits_.take(kPhoneTagBits) : kFirmHolder;
+    take(head.length, sighting.index, sighting.version, phone);
+  }
+  advance(head, 0);
+}
+
+[[gnu::noinline]] bool RunReader::read_claims(RunHead& head, std::vector<Run::Record>& records,
+                                              const Claims* shared) {
+  Names names;
+  for (uint32_t left = head.count; left > 0 && bits_.ok(); --left) {
+    advance(head, 1);
+    Claim claim = read_claim(read_sighting());
+    if ((forecast_.flags & kBrief) != 0) {
+      if (const auto known = shared != nullptr && ok() ? shared->youngest(claim.address) : std::nullopt) {
+        claim.phone = known->phone;
+        claim.generation = known->generation;
+        claim.nonce = known->nonce;
+      }
+      names.add(claim);
+    }
+    records.push_back({head.length, claim.address, claim.renewed, kFirmHolder, claim});
+  }
+  advance(head, 0);
   return !names.any() || bits_.take(kSumBits) == names.sum();
 }
 
-bool RunReader::read(Run& run, std::optional<Mark> last, const Claims* shared) {
-  run.lane = forecast_.lane;
+bool RunReader::read(Run& run, const Claims* shared) {
+  RunHead head;
+  read_head(head);
+  if (head.follows) bits_.fail();
+  run.lane = head.log.lane;
+  run.from = head.from;
+  run.vouched = head.vouched;
   run.records.clear();
-  run.vouched = false;
-  uint32_t count = 0;
-  bool skips = false;
-  bool tags = false;
-  if (bits_.bit()) {
-    run.from = bits_.number(forecast_.from);
-    count = bits_.number(forecast_.count);
-    skips = bits_.bit();
-    run.vouched = count == 0 && !skips && bits_.bit();
-    tags = run.lane == kLocations && count > 0 && bits_.bit();
+  bool whole = true;
+  if (run.lane == kLocations) {
+    read_locations(head, [&](Mark seq, uint32_t index, Stamp version, PhoneTag phone) {
+      run.records.push_back({seq, codec_->pool_.at(index), version, phone});
+    });
   } else {
-    count = std::max(bits_.number(forecast_.count) + 1, 1U);
-    if (!last) bits_.fail();
-    run.from = last.value_or(0);
-    if (bits_.bit() != telling_bit(run.from, count)) run.from -= std::min(count, run.from);
+    whole = read_claims(head, run.records, shared);
   }
-  run.to = run.from;
-  if (read_records(run, count, skips, tags, shared)) return true;
+  if (__builtin_add_overflow(run.from, head.length, &run.to)) bits_.fail();
+  for (Run::Record& record : run.records) record.seq += run.from;
+  if (whole) return true;
   run.records.clear();
   run.to = run.from;
   return false;
+}
+
+// Every neighbour's copy of every location passes through here, so it is one loop with no call.
+[[gnu::flatten]] void RunReader::read_all(Runs& runs) {
+  while (!empty()) {
+    read_name();
+    RunHead& head = runs.heads.emplace_back();
+    read_head(head);
+    if (head.log.lane == kLocations) {
+      read_locations(head, [&](auto... fields) {
+        Log::Entry& entry = runs.locations.emplace_back();
+        std::tie(entry.seq, entry.index, entry.version, entry.phone) = std::tie(fields...);
+      });
+    } else if (!read_claims(head, runs.claims, nullptr)) {
+      bits_.fail();
+    }
+    if (!ok()) runs.heads.pop_back();
+  }
 }
 
 }  // namespace tidemesh::table

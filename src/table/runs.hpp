@@ -1,6 +1,7 @@
 #pragma once
 
 #include "table/codec.hpp"
+#include "table/log.hpp"
 
 // Runs of many logs, as one stream of bits. docs/table.md gives the format.
 namespace tidemesh::table {
@@ -25,6 +26,9 @@ struct Forecast {
   Scale term_change{1};
   Scale held{12};
 };
+
+// The two ends of a stretch of `count` records differ in this bit, so it tells one from the other.
+inline bool telling_bit(Mark mark, uint32_t count) { return (mark >> std::countr_zero(count) & 1) != 0; }
 
 class RunWriter {
  public:
@@ -59,7 +63,33 @@ class RunWriter {
   Forecast forecast_;
 };
 
-// A copy goes on from the same place.
+// What a run says before its records.
+struct RunHead {
+  LogId log;        // by the writer's anchor
+  Mark from = 0;    // or only one bit of it, if the run follows
+  Mark length = 0;  // in marks, once the records have been read
+  uint32_t count = 0;
+  bool follows = false;
+  bool skips = false;
+  bool tags = false;
+  bool vouched = false;
+
+  // `last` is where the last run of the log ended. The writer may already have said where this one ends, and
+  // then `last` may be that too.
+  Mark start(Mark last) const {
+    if (!follows) return from;
+    return telling_bit(last, count) == (from != 0) ? last : last - std::min(count, last);
+  }
+};
+
+// A message's runs, decoded with no look at the table. The records are in the order of their runs, and each
+// `seq` counts from its run's start.
+struct Runs {
+  boost::container::small_vector<RunHead, 512> heads;
+  boost::container::small_vector<Log::Entry, 512> locations;
+  std::vector<Run::Record> claims;
+};
+
 class RunReader {
  public:
   RunReader(const Codec& codec, const Reader& in) : codec_(&codec), bits_(in) {}
@@ -69,17 +99,21 @@ class RunReader {
 
   // Each run begins with the name of its log, by the writer's anchor.
   LogId read_name();
-  // A run that follows the last of its log needs `last`, where that one ended. The writer may already have
-  // said where this one ends, and then `last` may be that too.
-  // False if `shared` could not fill in the brief records. The run is then empty.
-  bool read(Run& run, std::optional<Mark> last = {}, const Claims* shared = nullptr);
+  // The run must not follow another. False if `shared` could not fill in the brief records: it is then empty.
+  bool read(Run& run, const Claims* shared = nullptr);
+  // Names and all, up to the end or the first that is malformed.
+  void read_all(Runs& runs);
   Claim read_claim();
   void finish(Reader& in) const { bits_.finish(in); }
 
  private:
-  bool read_records(Run& run, uint32_t count, bool skips, bool tags, const Claims* shared);
-  Run::Record read_sighting();
-  Claim read_claim(const Run::Record& sighting);
+  void read_head(RunHead& head);
+  void advance(RunHead& head, uint32_t records);
+  template <typename Take>
+  void read_locations(RunHead& head, Take take);
+  bool read_claims(RunHead& head, std::vector<Run::Record>& records, const Claims* shared);
+  Log::Entry read_sighting();
+  Claim read_claim(const Log::Entry& sighting);
   void read_kind();
   Reading read_deadline(Stamp renewed);
   Stamp checked(Stamp stamp);

@@ -69,7 +69,9 @@ class SparseArray {
   void prefetch(uint32_t place, Depth depth) const {
     if (place / kGroupSize >= groups_.size()) return;
     const Group& group = groups_[place / kGroupSize];
-    depth == Depth::group ? prefetch_memory(&group) : prefetch_memory(group.slot(place));
+    if (depth == Depth::group) return prefetch_memory(&group);
+    (group.present & bit(place)) != 0 ? prefetch_object(*group.slot(place))
+                                      : prefetch_memory(group.slot(place));
   }
 
  private:

@@ -21,6 +21,10 @@ constexpr Duration kTimeToRepeat = 1min;
 // A superseded location is still passed on for a while, since a router that skips one cannot vouch for
 // that log until the newer one must have reached it too.
 constexpr Duration kSupersededLocationLife = 4s;
+// So one this young is passed on in any case. Ages are kept in whole seconds, and stamps in ticks.
+constexpr Stamp kFreshTicks = (kSupersededLocationLife - 1s) / Ticks(1) - 1;
+
+bool is_fresh(Stamp version, Stamp now) { return now - version <= kFreshTicks; }
 
 }  // namespace
 
@@ -32,8 +36,9 @@ Table::Table(Context& context, std::function<RouterId(Anchor)> id_of, Observer& 
       absences_(clock_),
       claims_(context.settings.pool, context.now, id_of_),
       locations_(context.settings.pool.size()),
-      logs_(1),
-      next_sweep_(context.now + kSweepInterval) {}
+      next_sweep_(context.now + kSweepInterval) {
+  grow_to(kSelf);
+}
 
 uint32_t Table::uptime() const { return (context_.now - context_.started) / 1s; }
 
@@ -133,12 +138,27 @@ bool Table::needed(Anchor origin, const Log::Entry& entry) const {
           mark({origin, kLocations}) - entry.seq < 16);
 }
 
+// A fresh location is needed whether or not it is in force, so the table is not asked. False unless the run
+// is all of that kind.
+bool Table::read_fresh(Anchor origin, Run& run) const {
+  const Stamp now = clock_.now();
+  const bool fresh = log_of({origin, kLocations}).all_back_to(run.from, [&](const Log::Entry& entry) {
+    run.records.push_back({entry.seq, context_.settings.pool.at(entry.index), entry.version});
+    return is_fresh(entry.version, now);
+  });
+  if (!fresh) run.records.clear();
+  std::ranges::reverse(run.records);
+  return fresh;
+}
+
 void Table::read(LogId log, Mark from, size_t limit, Run& run) const {
   run.lane = log.lane;
   run.from = from;
   run.to = std::max(from, mark(log));
   run.records.clear();
   run.vouched = false;
+  if (from == run.to || (log.lane == kLocations && run.to - from <= limit && read_fresh(log.origin, run)))
+    return;
   for (Mark after = from; after < run.to;) {
     const Log::Entries entries = entries_after(log, after, kEntriesAtOnce);
     for (const Log::Entry& entry : entries) {
@@ -159,11 +179,11 @@ void Table::read(LogId log, Mark from, size_t limit, Run& run) const {
 }
 
 void Table::prefetch_log(LogId log) const {
-  if (log.origin < logs_.size()) prefetch_memory(&log_of(log));
+  if (log.origin < origins()) prefetch_memory(&log_of(log));
 }
 
 void Table::prefetch_tail(LogId log) const {
-  if (log.origin < logs_.size() && !log_of(log).empty()) log_of(log).prefetch_last();
+  if (log.origin < origins() && !log_of(log).empty()) log_of(log).prefetch_last();
 }
 
 void Table::prefetch_last_record(LogId log, Depth depth) const {
@@ -191,8 +211,9 @@ void Table::make_room(LogId log, size_t entries) {
   if (!log_of(log).has_room(entries)) compact(log, entries);
 }
 
-void Table::add(const Move& move) {
+void Table::append(const Move& move) {
   const LogId log{move.anchor, kLocations};
+  grow_to(move.anchor);
   make_room(log, 1);
   log_of(log).add({move.seq, context_.settings.pool.index(move.address), move.version, move.phone});
   log_of(log).advance(move.seq);
@@ -226,7 +247,7 @@ void Table::merge(const Move& move) {
 
 void Table::append(Anchor origin, const Run& run) {
   const LogId log{origin, run.lane};
-  grown_to(logs_, origin);
+  grow_to(origin);
   for (const Depth depth : kDepths) {
     for (const Run::Record& record : run.records) prefetch_address(run.lane, record.address, depth);
   }
@@ -237,7 +258,7 @@ void Table::append(Anchor origin, const Run& run) {
   for (const Run::Record& record : run.records) {
     if (record.seq <= mark(log)) continue;
     if (run.lane == kLocations) {
-      add({record.address, record.version, origin, record.seq, record.phone});
+      append({record.address, record.version, origin, record.seq, record.phone});
     } else {
       add(log, record.seq, record.claim);
     }
@@ -271,22 +292,25 @@ Move Table::publish_location(Ipv4 address, Stamp above, Duration age, PhoneTag p
   age = std::min<Duration>(age, context_.settings.lease / 2);
   const Stamp version = std::max({clock_.ago(age), above + 1, location(address).version + 1});
   const Move move{address, version, kSelf, mark(log) + 1, phone};
-  add(move);
+  append(move);
   observer_.on_published(log.lane);
   return move;
 }
 
 bool Table::has_records(Anchor origin) const {
-  return origin < logs_.size() && !std::ranges::all_of(logs_[origin], &Log::empty);
+  return origin < origins() &&
+         std::ranges::any_of(std::array{kLocations, kGrants, kRenewals}, [&](Lane lane) {
+           return !log_of({origin, lane}).empty();
+         });
 }
 
 void Table::forget(Anchor origin) {
-  grown_to(logs_, origin) = {};
+  for (std::vector<Log>& logs : logs_) grown_to(logs, origin) = {};
   absences_.forget(origin);
 }
 
 // A small district is not swept any faster for each of its logs than a large one.
-size_t Table::origins_in_a_round() const { return std::max<size_t>(logs_.size(), 256); }
+size_t Table::origins_in_a_round() const { return std::max<size_t>(origins(), 256); }
 
 // Routers free a location at different times, and none that has is sent it again. So it must be one that
 // stands for nothing: a phone that is still served has a later location.
@@ -313,7 +337,7 @@ Time Table::poll() {
   for (const Claim& record : claims_.sweep(context_.now, kClaimSweepParts)) observer_.on_claim_freed(record);
   for (size_t i = 0; i < kOriginsPerSweep; ++i) {
     swept_origin_ = (swept_origin_ + 1) % origins_in_a_round();
-    if (swept_origin_ >= logs_.size()) continue;
+    if (swept_origin_ >= origins()) continue;
     const auto origin = static_cast<Anchor>(swept_origin_);
     for (const Lane lane : kLanes) compact({origin, lane}, 0);
     sweep_locations(origin);

@@ -44,7 +44,7 @@ class Table {
   // Its router would have repeated it by now, if it still delivered to the phone.
   bool overdue(Location location) const;
 
-  Mark mark(LogId log) const { return log.origin < logs_.size() ? logs_[log.origin][log.lane].mark() : 0; }
+  Mark mark(LogId log) const { return log.origin < origins() ? log_of(log).mark() : 0; }
   // The locations at that anchor that are in force and come after `mark` in its log.
   std::vector<Move> moves_after(Anchor anchor, Mark mark) const;
 
@@ -58,6 +58,8 @@ class Table {
 
   // The run must not start beyond mark(). Records up to mark() are skipped.
   void append(Anchor origin, const Run& run);
+  // It must come after mark().
+  void append(const Move& move);
   // Fills `run` with at most `limit` of the records after `from`.
   void read(LogId log, Mark from, size_t limit, Run& run) const;
 
@@ -79,16 +81,20 @@ class Table {
 
  private:
   uint32_t uptime() const;
-  Log& log_of(LogId log) { return logs_[log.origin][log.lane]; }
-  const Log& log_of(LogId log) const { return logs_[log.origin][log.lane]; }
+  size_t origins() const { return logs_[kLocations].size(); }
+  void grow_to(Anchor origin) {
+    for (std::vector<Log>& logs : logs_) grown_to(logs, origin);
+  }
+  Log& log_of(LogId log) { return logs_[log.lane][log.origin]; }
+  const Log& log_of(LogId log) const { return logs_[log.lane][log.origin]; }
   Log::Entries entries_after(LogId log, Mark mark, size_t limit = SIZE_MAX) const;
   bool needed(Anchor origin, const Log::Entry& entry) const;
+  bool read_fresh(Anchor origin, Run& run) const;
   bool beats(const Move& move, Location location) const;
   bool abandoned(Location location) const;
   void merge(const Move& move);
   void compact(LogId log, size_t to_come);
   void make_room(LogId log, size_t entries);
-  void add(const Move& move);
   void add(LogId log, Mark seq, Claim record);
   void date_claims();
   size_t origins_in_a_round() const;
@@ -101,7 +107,7 @@ class Table {
   Absences absences_;
   Claims claims_;
   SparseArray<Location> locations_;
-  std::vector<std::array<Log, kLanes.size()>> logs_;  // by anchor
+  std::array<std::vector<Log>, kLanes.size()> logs_;  // each by anchor, and all as long
   Time next_sweep_;
   size_t swept_origin_ = 0;
 };

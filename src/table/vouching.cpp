@@ -23,23 +23,4 @@ std::optional<Mark> Vouching::own_limit(Anchor origin) const {
   return found == limits_.end() ? std::nullopt : std::optional(found->second);
 }
 
-void Vouching::note(NeighbourId neighbour, Anchor origin, Mark mark) {
-  Mark& known = grown_to(by_[neighbour], origin);
-  known = std::max(known, mark);
-}
-
-void Vouching::note(NeighbourId neighbour, Anchor origin, const Run& run) {
-  if (run.lane != kLocations) return;
-  if (run.vouched || (run.from <= by(neighbour, origin) && !run.skips_after(run.from))) {
-    note(neighbour, origin, run.to);
-  }
-}
-
-void Vouching::forget(Anchor origin) {
-  limits_.erase(origin);
-  for (std::vector<Mark>& marks : by_) {
-    if (origin < marks.size()) marks[origin] = 0;
-  }
-}
-
 }  // namespace tidemesh::table

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/prefetch.hpp"
 #include "linux/kernel/filters.hpp"
 #include "linux/kernel/flows.hpp"
 #include "linux/kernel/restart_file.hpp"
@@ -34,6 +35,7 @@ class KernelForwarding final : public KernelFlows {
   void deliver_host(Ipv4 address, Mac phone) override;
   void anchor_host(Ipv4 address, Anchor anchor) override { set_host(address, anchor); }
   void drop_host(Ipv4 address) override { set_host(address, 0); }
+  void prefetch_host(Ipv4 address) const override { prefetch_memory(&hosts_[parts_.pool.index(address)]); }
   void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) override;
   void forget_prefix(const Prefix& prefix) override;
   void preserve(Anchor anchor, const Preserved::Source& source) override {

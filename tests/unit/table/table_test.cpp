@@ -55,7 +55,7 @@ struct Replica : Table::Observer {
       const Codec reading = to.table.start_reading(in);
       RunReader reader(reading, in);
       EXPECT_EQ(reader.read_name(), (LogId{kSelf, lane}));
-      const bool whole = reader.read(run, std::nullopt, &to.table.claims());
+      const bool whole = reader.read(run, &to.table.claims());
       EXPECT_TRUE(reader.ok() && reader.empty());
       if (!whole) break;
       to.table.append(1, run);
@@ -364,11 +364,14 @@ size_t follow(Replica& replica, const std::vector<Anchor>& origins, Mark from, u
   Reader in(out.bytes());
   replica.table.start_reading(in);
   RunReader reader(codec, in);
-  for (const Anchor origin : origins) {
-    table::Run read;
-    EXPECT_EQ(reader.read_name(), (LogId{origin, kLocations}));
-    EXPECT_TRUE(reader.read(read, last));
-    EXPECT_EQ(std::tuple(read.from, read.to, read.records.size()), std::tuple(run.from, run.to, count));
+  Runs runs;
+  reader.read_all(runs);
+  EXPECT_TRUE(
+      std::ranges::equal(runs.heads, origins, {}, [](const RunHead& head) { return head.log.origin; }));
+  EXPECT_EQ(runs.locations.size(), count * origins.size());
+  for (const RunHead& head : runs.heads) {
+    EXPECT_EQ(std::tuple(head.log.lane, head.start(last), head.length, head.count),
+              std::tuple(kLocations, from, count, count));
   }
   EXPECT_TRUE(reader.ok() && reader.empty());
   return out.size();
