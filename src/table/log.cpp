@@ -71,11 +71,17 @@ Log::Entries Log::after(Mark mark, size_t limit) const {
 }
 
 void Log::replace(const Entries& kept, size_t to_come) {
+  const size_t before = words_.size();
   words_.clear();
   for (const Entry& entry : kept) add(entry);
   const size_t size = words_.size();
-  const size_t most = size + to_come == 0 ? 0 : size + size / 3 + to_come + kLeastRoom;
-  if (words_.capacity() <= most && (to_come == 0 || has_room(size / 6 + to_come))) return;
+  const size_t dropped = to_come == 0 ? 0 : before - std::min(before, size);
+  const size_t spare = std::clamp(4 * dropped, size / 3, size);
+  const size_t most = size + to_come == 0 ? 0 : size + spare + to_come + kLeastRoom;
+  // A log that is growing gives room back only when it has twice too much, or it would move every time.
+  if (to_come == 0 ? words_.capacity() <= most
+                   : words_.capacity() <= 2 * most && has_room(spare / 2 + to_come))
+    return;
   decltype(words_) resized;
   resized.reserve(most);
   resized.assign(words_.begin(), words_.end());

@@ -22,7 +22,7 @@ class Log {
     PhoneTag phone = kFirmHolder;  // likewise
     bool operator==(const Entry&) const = default;
   };
-  using Entries = boost::container::small_vector<Entry, 128>;
+  using Entries = boost::container::small_vector<Entry, 256>;
 
   Mark mark() const { return mark_; }
   void advance(Mark mark) { mark_ = std::max(mark_, mark); }
@@ -49,8 +49,9 @@ class Log {
   bool has_room(size_t entries) const { return words_.capacity() - words_.size() >= entries; }
   // `entry.seq` must be above the last entry's.
   void add(const Entry& entry);
-  // Keeps only these entries, with room for those to come. If any are, it has room for about a third as many
-  // again as it keeps too, so the cost of choosing them is constant for each entry added.
+  // Keeps only these entries, with room for those to come. If any are, it has room for a third as many again
+  // as it keeps too, or up to as many again if it is dropping many. So the cost of choosing them is constant
+  // for each entry added.
   void replace(const Entries& kept, size_t to_come);
 
  private:

@@ -109,9 +109,15 @@ void Table::date_claims() {
 
 Log::Entries Table::entries_after(LogId log, Mark mark, size_t limit) const {
   Log::Entries entries = log_of(log).after(mark, limit);
+  const Stamp now = clock_.now();
   for (const Depth depth : kDepths) {
-    for (const Log::Entry& entry : entries)
-      prefetch_address(log.lane, context_.settings.pool.at(entry.index), depth);
+    for (const Log::Entry& entry : entries) {
+      if (log.lane != kLocations) {
+        claims_.prefetch(context_.settings.pool.at(entry.index), depth);
+      } else if (!is_fresh(entry.version, now)) {
+        locations_.prefetch(entry.index, depth);
+      }
+    }
   }
   return entries;
 }
@@ -199,8 +205,9 @@ void Table::prefetch_address(Lane lane, Ipv4 address, Depth depth) const {
 
 void Table::compact(LogId log, size_t to_come) {
   Log::Entries entries = entries_after(log, 0);
+  const Stamp now = clock_.now();
   const auto gone = std::remove_if(entries.begin(), entries.end(), [&](const Log::Entry& entry) {
-    if (log.lane == kLocations) return !needed(log.origin, entry);
+    if (log.lane == kLocations) return !is_fresh(entry.version, now) && !needed(log.origin, entry);
     return !claims_.find(context_.settings.pool.at(entry.index), log, entry.seq);
   });
   entries.erase(gone, entries.end());
