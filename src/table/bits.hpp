@@ -23,7 +23,7 @@ class Scale {
 
   int bits() const { return (quarters_ + 1) / 4; }
   // The estimate follows widths and not values, so one outlier costs little.
-  void learn(uint32_t number) { quarters_ += std::bit_width(zigzag(number) >> 1) - (quarters_ + 2) / 4; }
+  void learn(uint32_t number) { quarters_ += std::bit_width(zigzag(number) | 1) - 1 - (quarters_ + 2) / 4; }
 
  private:
   uint8_t quarters_;
@@ -104,7 +104,7 @@ class BitReader {
   }
 
  private:
-  [[gnu::noinline]] uint32_t outlier(Scale& scale) {
+  uint32_t outlier(Scale& scale) {
     used_ += Scale::kLongestQuotient;
     const uint32_t value = unzigzag(take(std::min<int>(take(Scale::kWidthBits), 32)));
     scale.learn(value);
@@ -116,14 +116,14 @@ class BitReader {
     const size_t at = used_ / 8;
     uint64_t word = 0;
     if (at + sizeof word > bytes_.size()) [[unlikely]]
-      return last_bytes(at) << used_ % 8;
+      return last_bytes(bytes_, at) << used_ % 8;
     std::memcpy(&word, &bytes_[at], sizeof word);
     if constexpr (std::endian::native == std::endian::little) word = __builtin_bswap64(word);
     return word << used_ % 8;
   }
-  [[gnu::noinline]] uint64_t last_bytes(size_t at) const {
+  [[gnu::noinline]] static uint64_t last_bytes(Bytes bytes, size_t at) {
     uint64_t word = 0;
-    for (size_t i = at; i < bytes_.size(); ++i) word |= uint64_t{bytes_[i]} << (56 - 8 * (i - at));
+    for (size_t i = at; i < bytes.size(); ++i) word |= uint64_t{bytes[i]} << (56 - 8 * (i - at));
     return word;
   }
 

@@ -298,22 +298,27 @@ bool RunReader::read(Run& run, const Claims* shared) {
   return false;
 }
 
-// Every neighbour's copy of every location passes through here, so it is one loop with no call.
+// Every neighbour's copy of every location passes through here. So it makes no call for them, and reads by a
+// copy of this reader, which can stay in registers.
 [[gnu::flatten]] void RunReader::read_all(Runs& runs) {
-  while (!empty()) {
-    read_name();
+  RunReader local = *this;
+  while (!local.empty()) {
+    local.read_name();
     RunHead& head = runs.heads.emplace_back();
-    read_head(head);
-    if (head.log.lane == kLocations) {
-      read_locations(head, [&](auto... fields) {
+    local.read_head(head);
+    if (head.log.lane == kLocations) [[likely]] {
+      local.read_locations(head, [&](auto... fields) {
         Log::Entry& entry = runs.locations.emplace_back();
         std::tie(entry.seq, entry.index, entry.version, entry.phone) = std::tie(fields...);
       });
-    } else if (!read_claims(head, runs.claims, nullptr)) {
-      bits_.fail();
+    } else {
+      *this = local;
+      if (!read_claims(head, runs.claims, nullptr)) bits_.fail();
+      local = *this;
     }
-    if (!ok()) runs.heads.pop_back();
+    if (!local.ok()) runs.heads.pop_back();
   }
+  *this = local;
 }
 
 }  // namespace tidemesh::table
