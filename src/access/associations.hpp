@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "access/server.hpp"
@@ -19,6 +20,7 @@ class Associations {
   bool omits(Mac phone) const { return !stations_.empty() && !lists(phone); }
 
   void on_station(Mac phone, StationEvent event);
+  void on_frame(Mac phone, Time arrived);
   void on_asked_for(Mac phone, Ipv4 peer, Duration ago);
   std::optional<Peers> peers_of(Mac phone) const;
   void on_peers(const Peers& peers);
@@ -27,15 +29,23 @@ class Associations {
   struct Station {
     std::vector<Ipv4> peers;  // the latest last
     Time asked_for_peer = Time::min();
+    Time connected = Time::min();
+    bool heard = false;  // since then
     Timer announce;
+  };
+  // A frame from a station that is not listed, whose report may be on its way.
+  struct EarlyFrame {
+    Mac phone;
+    Time arrived = Time::min();
   };
 
   void announce_after(Mac phone, Station& station, size_t sent);
-  void announce(Mac phone, const Station& station);
+  bool announce(Mac phone, const Station& station);
 
   Context& context_;
   const Server::Authority& authority_;
   std::map<Mac, Station> stations_;
+  std::array<EarlyFrame, 8> early_frames_;  // the latest last
 };
 
 }  // namespace tidemesh::access

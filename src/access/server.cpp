@@ -45,6 +45,7 @@ class Server::Parts {
     const auto& frame = std::get<Frame>(decoded);
     if (!guard_.admit(frame.phone, kind_of(frame))) return;
     if (frame.address && !guard_.admit_claim(frame.phone, frame.address)) return;
+    associations_.on_frame(frame.phone, arrived);
     // Whoever uses another network's address is not using this MAC address's lease.
     if (!frame.foreign || frame.how != Sighting::traffic)
       authority_.on_sighting(frame.phone, frame.address, frame.how, medium_of(frame), arrived);

@@ -32,6 +32,36 @@ TEST_F(AssociationsTest, APhoneThatConnectsIsToldTheGatewaysAddressSoonAndAgain)
   EXPECT_THAT(wait(1h), IsEmpty());
 }
 
+TEST_F(AssociationsTest, APhoneThatHasBeenHeardIsToldOnceMore) {
+  lease(phone(1), address(9));
+  report_station(phone(1), StationEvent::connected);
+  EXPECT_THAT(wait(25ms), SizeIs(1));
+  hear(arp(1, phone(1), address(9), kGateway));
+  EXPECT_THAT(wait(1s), SizeIs(1));
+}
+
+TEST_F(AssociationsTest, AFrameCountsIfItJustOutranTheReportOfItsOwnConnection) {
+  lease(phone(1), address(9));
+  const auto announcements_if_early_by = [&](Duration lead) {
+    hear(arp(1, phone(1), address(9), kGateway));
+    wait(lead);
+    report_station(phone(1), StationEvent::connected);
+    return wait(1s).size();
+  };
+  EXPECT_EQ(announcements_if_early_by(5ms), 1);
+  EXPECT_EQ(announcements_if_early_by(5ms), 4) << "it changed its band";
+  report_station(phone(1), StationEvent::disconnected);
+  EXPECT_EQ(announcements_if_early_by(50ms), 4);
+}
+
+TEST_F(AssociationsTest, APhoneThatIsHeardBeforeItIsHostedIsStillTold) {
+  report_station(phone(1), StationEvent::connected);
+  hear(arp(1, phone(1), address(9), kGateway));
+  wait(25ms);
+  lease(phone(1), address(9));
+  EXPECT_THAT(wait(1s), SizeIs(1));
+}
+
 class DualStackAssociationsTest : public Bench {
  public:
   DualStackAssociationsTest() : Bench(true) {}
