@@ -32,5 +32,34 @@ TEST(Log, GivesBackItsEntriesHoweverFarApartTheyAre) {
   }
 }
 
+TEST(Log, ShowsItsTailOnlyIfNoRecordIsMissingOrNamesAPhone) {
+  Log log;
+  const auto add = [&](const Log::Entry& entry) {
+    log.add(entry);
+    log.advance(entry.seq);
+  };
+  const auto tail = [&](Mark mark) {
+    Log::Entries shown;
+    const bool whole = log.all_back_to(mark, [&](const Log::Entry& entry) {
+      shown.insert(shown.begin(), entry);
+      return true;
+    });
+    EXPECT_TRUE(!whole || shown == log.after(mark));
+    return whole;
+  };
+  add({5, 50, 100});
+  add({6, 60, 98});
+  EXPECT_TRUE(tail(4));
+  EXPECT_FALSE(tail(3));
+  add({8, 80, 101});
+  EXPECT_FALSE(tail(6));
+  add({9, 90, 101, tag_of(Mac::of(1))});
+  EXPECT_FALSE(tail(8));
+  add({10, 100, 103});
+  EXPECT_TRUE(tail(9));
+  log.advance(11);
+  EXPECT_FALSE(tail(9));
+}
+
 }  // namespace
 }  // namespace tidemesh::table
