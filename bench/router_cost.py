@@ -4,7 +4,7 @@
     router_cost.py SEED FOLDER...
 
 Each folder has a tidemesh-lab and a tidemeshd built with ghosts.patch, by which a few daemons stand for 1,200
-routers (journal/flood-cost.md). The folders run at the same moment, so that the machine's noise is the same for all.
+routers (journal/flood-cost.md). The folders run at the same moment, and so share the machine's noise.
 """
 
 import json
@@ -20,7 +20,7 @@ from functools import partial
 from itertools import cycle
 from pathlib import Path
 
-ROUTERS, GHOSTS = 30, 39
+ROUTERS, GHOSTS = 16, 74
 BORDERS = (0, ROUTERS - 1)
 PHONES_PER_GHOST = 45
 # Each phase's seconds, and its roams a second at each router. The first fills the table and the logs.
@@ -88,7 +88,7 @@ def totals(daemons: list[Path]) -> Counter[str]:
 
 def measure(seed: int, folder: Path) -> list[str]:
     set_ghost_rate(folder, 0)
-    options = "--engine procs --tail 3 --sample 223 --tick-us 1000 --out".split()
+    options = "--engine procs --tail 3 --sample 223 --full-probes 2 --tick-us 1000 --out".split()
     command = [str(folder / "tidemesh-lab"), "run", str(write_scenario(folder, seed)), *options, str(folder)]
     rows = []
     with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as lab:
