@@ -8,8 +8,8 @@ quarter in `ferry`. Most of that was waiting for memory. The targets were a quar
 `bench/router_cost.py` runs 16 real daemons, with NAT and two borders. By `bench/ghosts.patch` each stands for 74 more routers, which have only a route and a log of locations. So it sees 1,200 origins, the whole flood, and the true local rate of roams.
 Ghosts have no leases and add no hops. Borders are left out of the mean. Builds ran at the same moment, on the same four cores.
 
-The machine had four times as many runnable tasks as cores, so **the lab called these runs void**, and some broke promises, with every build. They show processor time, and say nothing of gaps. One build's figure varies by a tenth
-from run to run, so only those of one run are compared. Eight runs with 30 daemons a build were set aside when several collapsed.
+The machine had four times as many runnable tasks as cores, so **the lab called nearly all these runs void**, and some broke promises, with every build. They show processor time, and say nothing of gaps. One build's figure varies by a tenth
+from run to run, so only those of one run are compared. A first series, with 30 daemons a build, was given up when several of its runs collapsed.
 
 ## Each change alone
 
@@ -18,7 +18,7 @@ Each row is measured against the row above, on seeds 95, 96 and 97. Before the f
 | Change | `churn` | `ferry` | Price |
 |---|---|---|---|
 | A batch is decoded once, and handled in passes | −22, −18, −22% | −16, −18, −18% | A copy of the next hops, at two bytes a router |
-| A busy log is compacted less often | −4, −8, −7% | −12, −8, −3% | 0.55 MB after twice `churn`'s rate, until the sweep takes it back |
+| A busy log is compacted less often | −4, −8, −7% | −12, −8, −3% | 0.55 MB after twice `churn`'s rate. The sweep trims the logs again. |
 | The reader stays in registers | −2, −5, 0% | +1, +1, −1% | Within the noise |
 | One announcement for a phone that has been heard, not four | −6, −2, +3% | −1, −2, +2% | Likewise; but `churn` has 13 to 25 fewer wake-ups a second, and 26 to 30 fewer frames to phones |
 
@@ -31,6 +31,33 @@ The wire is the same. Simulated `churn`, `storm` and `split` on 60 to 100 router
 **Announcements** are repeated for a phone that has no key yet. One that has sent a frame has its key. On Linux's own Wi-Fi stack, the seven tests of an answer after each roam still pass.
 
 In those three simulated workloads, the gap's p99 went from 18.4, 49.7 and 18.9 ms to 18.7, 37.2 and 19.3, and its worst from 187, 350 and 29 ms to 182, 124 and 29. That is one run each, with other changes between.
+
+## Against 0.4.0, and what is left
+
+Times are ms a second. The later seeds also have the first savings of an idle router's wake-ups.
+
+| Seed | `churn`: 0.4.0, and now | `ferry` | Gap, p99 and worst, ms |
+|---|---|---|---|
+| 101 | 48.1, 37.3 | 14.6, 11.5 | void |
+| 102 | 35.0, 25.5 | 12.2, 9.8 | 40 and 44, then 43 and 46 |
+| 103 | 38.6, 28.6 | 12.3, 9.5 | 55 and 102, then 68 and 99 |
+| 121 | 42.8, 31.8 | 12.8, 9.4 | void |
+| 122 | 43.2, 31.8 | 13.7, 10.6 | void |
+| 123 | 43.1, 32.0 | 13.3, 10.3 | void |
+
+That is three quarters of 0.4.0's time in `churn`, and nearly four fifths in `ferry`: four and five times the estimated floors of 8 and 2 ms. Each run probes 200 roams, so its p99 is two of them.
+
+To see what [keeping roams local](local-roams.md) could still save, the ghosts' rate was cut, with the table full. Four builds at once overloaded the cores, so these are rough. Seeds are 111, 112 and 113.
+
+| | `churn` | `ferry` |
+|---|---|---|
+| 0.4.0 | 46.7, 44.7, 53.0 | 16.1, 13.9, 15.8 |
+| Now | 43.0, 43.1, 42.0 | 12.2, 11.5, 10.5 |
+| With 30% of the ghosts' roams | 32.6, 31.5, 29.0 | 10.7, 10.1, 9.3 |
+| With none | 22.2, 25.7, 24.0 | 8.3, 10.1, 7.9 |
+
+So the flood, with its frames and repairs, is still 40 to 49% of `churn`, and 12 to 32% of `ferry`. Local roams would save at most about a quarter and an eighth, before their own cost.
+**Even with no far flood, a daemon takes half of 0.4.0's time.** The rest is some 200 wake-ups a second at 100 µs each, with cold caches, spread over the kernel and every part that is polled.
 
 ## Wrong guesses
 
