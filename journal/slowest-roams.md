@@ -26,6 +26,9 @@ A throwaway patch logged each probe's hops and each router's installing of the l
 
 The design was tuned on these seeds, and later rows include other changes to exits and queues. Hard roams' p99 stayed at 588, 488 and 289 ms, from 612, 451 and 595: those are reroutes.
 
+**On one fresh seed, 7105, p99 fell from 144 to 89 ms, which misses the target.** Control rose from 8.7% to 9.9%.
+On 80 real daemons (`storm --routers 80 --phones 2000 --seconds 40 --seed 7106`, on an overloaded machine) it was 60 ms, and every promise held.
+
 **Followers.** The plan was only to tell the border. But a fifth of the probes come from anywhere, and a crowd's notices would fill its border's links. Packets end at each of the dead router's last neighbours, and only those know that.
 So they ask, by their own next hops, and the location comes back by the very path on which it must be installed. Not built: an heir that takes over the dead router's route, which changes what "in reach" means everywhere.
 
