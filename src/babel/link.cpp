@@ -261,7 +261,7 @@ uint16_t Link::rxcost(Time now) const {
 }
 
 uint16_t Link::cost_by_hellos(Time now) const {
-  return std::max(damper_.damped(now) ? kPoorCost : kMinCost, link_cost(history_.rxcost(), txcost_));
+  return std::max(damper_.least_cost(now), link_cost(history_.rxcost(), txcost_));
 }
 
 uint16_t Link::cost(Time now) const {

@@ -38,7 +38,10 @@ uint16_t link_cost(uint16_t rxcost, uint16_t txcost) {
   const double in = delivery_of(rxcost);
   const double out = delivery_of(txcost);
   const double penalty = 1 + kResidualWeight * (residual_loss(in) + residual_loss(out));
-  return std::lround(std::min<double>(kMinCost * penalty / std::sqrt(in * out), kMaxCost));
+  const double cost = kMinCost * penalty / std::sqrt(in * out);
+  // A link that is worse than poor loses so many packets that no call survives it, however short the path.
+  const double times_poor = std::max(cost / kPoorCost, 1.0);
+  return std::lround(std::min<double>(cost * times_poor * times_poor, kMaxCost));
 }
 
 void HelloHistory::on_hello(uint16_t seqno) {

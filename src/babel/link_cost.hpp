@@ -11,8 +11,8 @@ namespace tidemesh::babel {
 // A link that loses nothing, and a poor one: 130 of those still fit a 16-bit metric.
 inline constexpr uint16_t kMinCost = 64;
 inline constexpr uint16_t kPoorCost = 500;
-// Only loss that retries do not hide makes a link dearer still.
-inline constexpr uint16_t kMaxCost = 32 * kMinCost;
+// Only loss that retries do not hide, or failing again and again, makes a link dearer still.
+inline constexpr uint16_t kMaxCost = 96 * kMinCost;
 
 // A path's metric with one more link. So that no path of working links runs out of metric, the link's `cost`
 // counts in full only up to the `ceiling`, and its `least` always does.
@@ -48,12 +48,15 @@ class HelloHistory {
 };
 
 // A link that keeps failing comes back at once, since it may be the only way, but counts as poor until
-// it has stayed up for a while.
+// it has stayed up for a while. Further failures double both that while and the cost.
 class FlapDamper {
  public:
   void on_failure(Time now);
   void on_up(Time now);
   bool damped(Time now) const { return now < damped_until_; }
+  uint16_t least_cost(Time now) const {
+    return damped(now) ? kPoorCost << std::min(failures_ - 2, 2) : kMinCost;
+  }
 
  private:
   int failures_ = 0;

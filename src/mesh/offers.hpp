@@ -12,6 +12,7 @@ namespace tidemesh::mesh {
 // A perfect link costs 32 and a poor one 250, so 250 hops fit 16 bits and each hop leaves room for discounts.
 inline constexpr uint16_t kCleanHop = 32;
 inline constexpr uint16_t kPoorHop = babel::kPoorCost / 2;
+inline constexpr uint16_t kDyingHop = 3 * kPoorHop;
 // Beyond this metric, no link counts as worse than poor.
 inline constexpr uint16_t kFarMetric = 96 * kCleanHop;
 

@@ -186,13 +186,13 @@ TEST(Neighbours, ARouterOfTheFirstWireFormatIsToldApart) {
 
 TEST(Neighbours, AFlappingLinkReturnsAtOnceButDear) {
   Net net = pair();
-  for (const bool damped : {false, true, true}) {
+  for (const int times_poor : {0, 1, 2}) {
     net.cut(0, 1);
     net.run(2s);
     net.mend(0, 1);
     net.run(200ms);
     ASSERT_TRUE(both_up(net));
-    EXPECT_EQ(net[0].speaker.cost(0) == babel::kPoorCost, damped);
+    EXPECT_EQ(net[0].speaker.cost(0) / babel::kPoorCost, times_poor);
   }
   net.run(30s);
   EXPECT_LT(net[0].speaker.cost(0), 80);

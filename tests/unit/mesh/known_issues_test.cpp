@@ -1,52 +1,9 @@
 #include <gtest/gtest-spi.h>
 
-#include "unit/mesh/node.hpp"
+#include "unit/mesh/going_round.hpp"
 
 namespace tidemesh::test {
 namespace {
-
-constexpr uint64_t kSeeds = 5;
-
-// On how many seeds the first router of a ring sends to the last by the long way, once `spoil` has been at
-// the link between them.
-uint64_t seeds_going_round(size_t routers, const std::function<void(MeshNetwork&)>& spoil) {
-  uint64_t count = 0;
-  for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
-    MeshNetwork net(routers, seed);
-    net.ring();
-    net.run(10s);
-    spoil(net);
-    bool round = true;
-    for (int sample = 0; sample < 50; ++sample) {
-      net.run(100ms);
-      round = round && net.next(0, net.context(routers - 1).id) == 1;
-    }
-    count += round ? 1 : 0;
-  }
-  return count;
-}
-
-TEST(ExpectedToFail, ANearlyDeadLinkLosesToFortyCleanHops) {
-  const uint64_t round = seeds_going_round(41, [](MeshNetwork& net) {
-    net.wire(0, 40).loss = net.wire(40, 0).loss = 0.8;
-    net.run(30s);
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(round, kSeeds), "round");
-}
-
-TEST(ExpectedToFail, AFlappingLinkLosesToTwelveCleanHops) {
-  const auto flap = [](MeshNetwork& net) {
-    for (int turn = 0; turn < 5; ++turn) {
-      net.cut(0, net.size() - 1);
-      net.run(2s);
-      net.mend(0, net.size() - 1);
-      net.run(3s);
-    }
-  };
-  ASSERT_EQ(seeds_going_round(4, flap), kSeeds);
-  const uint64_t round = seeds_going_round(13, flap);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(round, kSeeds), "round");
-}
 
 TEST(ExpectedToFail, ALinkThatLosesAQuarterOfItsLongFramesIsLeft) {
   const uint64_t round = seeds_going_round(3, [](MeshNetwork& net) {
