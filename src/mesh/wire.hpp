@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
 #include <vector>
 
@@ -46,15 +47,36 @@ constexpr uint8_t tag_of(RouterId id) { return id.value >> 1 & Entry::kMaxScope;
 // The kind that says `next` most briefly.
 Entry::Kind kind_of_change(Distance last, Distance next);
 
-// Entries are shortest when their anchors ascend.
+// Entries are shortest when their anchors ascend. Those that then differ only in their anchors are written as
+// one, so the routes behind a link are sought, granted or retracted for a few bits each.
 class EntryWriter {
  public:
   void add(const Entry& entry, Distance last);
-  size_t size() const { return out_.size(); }
-  Bytes bytes() const { return out_.bytes(); }
+  size_t size() const { return size_; }
+  // They last until the next call.
+  Bytes bytes();
 
  private:
+  struct Group {
+    Entry::Kind kind{};
+    Anchor step = 0;  // from the first anchor of the group before
+    Anchor last = 0;
+    size_t body_at = 0;
+    size_t body_size = 0;
+    size_t bits = 0;
+    Buffer further;  // the steps to its other anchors
+
+    void add(Anchor anchor);
+    bool brief() const;
+    uint32_t head() const;
+    size_t size_beside_body() const;
+  };
+
+  std::vector<Group> groups_;
+  boost::unordered_flat_map<uint64_t, size_t> by_content_;
+  Writer bodies_;
   Writer out_;
+  size_t size_ = 0;
   Anchor previous_ = 0;
 };
 

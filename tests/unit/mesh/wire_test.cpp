@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
+#include "base/random.hpp"
+
 namespace tidemesh::mesh {
 namespace {
 
@@ -10,7 +14,8 @@ using Kind = Entry::Kind;
 Buffer encode(const Entry& entry, Distance last) {
   EntryWriter entries;
   entries.add(entry, last);
-  return {entries.bytes().begin(), entries.bytes().end()};
+  const Bytes bytes = entries.bytes();
+  return {bytes.begin(), bytes.end()};
 }
 
 std::vector<Entry> decode(Bytes bytes) { return read_entries(bytes).value_or(std::vector<Entry>{}); }
@@ -30,12 +35,40 @@ TEST(Entries, CarryEveryChangeOfDistance) {
   }
 }
 
-TEST(Entries, TakeTwoBytesForADiscount) {
+TEST(Entries, TakeTwoBytesForADiscountAndABitForEachLikeIt) {
   EntryWriter entries;
-  for (Anchor anchor = 0; anchor < 500; ++anchor) {
+  for (Anchor anchor = 0; anchor <= 800; ++anchor) {
     entries.add({.kind = Kind::lower, .anchor = anchor, .distance = {5, 2000}}, {5, 2040});
+    EXPECT_EQ(entries.size(), anchor == 0 ? 2 : 4 + (anchor + 7) / 8);
   }
-  EXPECT_EQ(entries.size(), 1000);
+}
+
+TEST(Entries, ComeOutOfTheirGroupsWithEachChangeBeforeItsBounds) {
+  using Fact = std::pair<Kind, Distance>;
+  Random random(1);
+  EntryWriter entries;
+  std::map<Anchor, std::vector<Fact>> written;
+  const Distance last{5, 900};
+  for (Anchor anchor = 0; anchor < kMaxAnchors; anchor += 1 + random.next() % (anchor % 9 == 0 ? 400 : 3)) {
+    for (const Kind kind : {Kind::lower, Kind::search}) {
+      if (random.chance(0.4)) continue;
+      const Distance distance{5, static_cast<uint16_t>(770 + random.next() % 5)};
+      entries.add({.kind = kind, .anchor = anchor, .distance = distance}, last);
+      written[anchor].emplace_back(kind, distance);
+    }
+  }
+  EXPECT_EQ(entries.size(), entries.bytes().size());
+  std::map<Anchor, std::vector<Fact>> read;
+  for (const Entry& entry : decode(entries.bytes()))
+    read[entry.anchor].emplace_back(entry.kind, entry.resolve(last));
+  EXPECT_EQ(read, written);
+}
+
+TEST(Entries, AreRefusedIfAGroupIsMalformed) {
+  ASSERT_EQ(decode(Buffer{1, 2, 1, 0b10100000}).size(), 3);
+  EXPECT_FALSE(read_entries(Buffer{1, 2, 1, 0b10000001})) << "half a step";
+  EXPECT_FALSE(read_entries(Buffer{1, 2, 4, 0, 2, 0, 0})) << "beyond the last anchor";
+  EXPECT_FALSE(read_entries(Buffer{1, 99, 0})) << "no such kind";
 }
 
 TEST(Entries, AreRefusedWholeWhenCutShort) {
