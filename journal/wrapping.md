@@ -4,7 +4,7 @@
 failed link by a path that was ready beforehand, and by one of a few labelled paths. Three encapsulations would mean three MTUs and three guards. The one
 wrapping must cross radios, cables and tunnels that carry bare IP packets, and be put on and taken off in BPF on Linux 6.1, merged (GSO) packets included.
 
-**Decision: an option in the packet's own IP header,** of 8 bytes for an exit or a label, and 32 with a detour. Exits use it; detours and labels are not built.
+**Decision: an option in the packet's own IP header,** of 8 bytes for an exit or a label, and 32 with a detour. Labels are not built, and [detours](detours.md) became an option of their own, with no distance or version.
 
 ## Options
 

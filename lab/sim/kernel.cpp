@@ -13,9 +13,9 @@ namespace {
 
 RouterIndex neighbour_of(const std::optional<NextHop>& via) { return via ? router_of(via->address) : kNone; }
 
-std::optional<Kernel::Exit> toward(RouterIndex neighbour) {
+std::optional<Kernel::Exit> toward(RouterIndex neighbour, Anchor anchor = kSelf) {
   if (neighbour == kNone) return std::nullopt;
-  return Kernel::Exit{Port::radio, radio_mac(neighbour)};
+  return Kernel::Exit{Port::radio, radio_mac(neighbour), anchor};
 }
 
 bool is_syn_ack(const Packet& packet) {
@@ -71,11 +71,33 @@ void Kernel::route_anchor(Anchor anchor, const std::optional<NextHop>& via) {
   if (anchor >= anchors_.size()) anchors_.resize(anchor + 1, kNone);
   anchors_[anchor] = neighbour_of(via);
   if (via && !watched_.empty()) watch_.suspect(index_, anchor);
-  if (!tracer_.active()) return;
-  const Ipv4 traced = tracer_.address();
-  if (tracer_.wants(index_) || (pool_.leasable(traced) && anchor_of(traced) == anchor)) {
+  if (traces(anchor))
     tracer_.print(index_, fmt::format("route anchor {} {}", anchor, tracer_.via(anchors_[anchor])));
-  }
+}
+
+bool Kernel::traces(Anchor anchor) const {
+  if (!tracer_.active()) return false;
+  const Ipv4 traced = tracer_.address();
+  return tracer_.wants(index_) || (pool_.leasable(traced) && anchor_of(traced) == anchor);
+}
+
+void Kernel::detour_anchor(Anchor anchor, uint8_t slot) {
+  detours_.choose(anchor, slot);
+  if (!watched_.empty()) watch_.suspect(index_, anchor);
+  if (traces(anchor)) tracer_.print(index_, fmt::format("route anchor {} by detour {}", anchor, slot));
+}
+
+void Kernel::set_detour(uint8_t slot, const Detour& detour) {
+  detours_.set(slot, detour);
+  detours_until_ = flow_clock() + bpf::kDetourLifetime;
+  if (!tracer_.active() || !tracer_.wants(index_) || detour.link == 0) return;
+  tracer_.print(
+      index_, fmt::format("detour {} of {} hops {}", slot,
+                          detour.hops.size() - std::ranges::count(detour.hops, 0), tracer_.via(detour.end)));
+}
+
+void Kernel::number_link(LinkNumber number, const std::optional<NextHop>& to) {
+  detours_.number(number, to ? std::optional(radio_mac(neighbour_of(to))) : std::nullopt);
 }
 
 void Kernel::anchor_router(uint32_t hardware, std::optional<Anchor> anchor) {
@@ -201,6 +223,7 @@ void Kernel::flush() {
   watched_.clear();
   phones_.clear();
   anchors_.clear();
+  detours_ = {};
   routers_.clear();
   steering_ = {};
   lots_ = {};
@@ -248,7 +271,8 @@ std::optional<Kernel::Exit> Kernel::look_up_outside(const Packet& packet) const 
 }
 
 std::optional<Kernel::Exit> Kernel::look_up_anchor(Anchor anchor) const {
-  return toward(anchor < anchors_.size() ? anchors_[anchor] : kNone);
+  return toward(anchor < anchors_.size() ? anchors_[anchor] : kNone,
+                flow_clock() < detours_until_ ? anchor : kSelf);
 }
 
 std::optional<Kernel::Exit> Kernel::look_up_prefix(const Packet& packet, uint8_t shortest) const {

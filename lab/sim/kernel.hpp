@@ -10,6 +10,7 @@
 #include "core/settings.hpp"
 #include "linux/bpf/flow_store.hpp"
 #include "linux/bpf/watch.hpp"
+#include "sim/detours.hpp"
 #include "sim/shaper.hpp"
 #include "sim/slowing.hpp"
 #include "world/engine.hpp"
@@ -27,6 +28,7 @@ class Kernel : public bpf::FlowStore {
   struct Exit {
     Port port;
     Mac to;
+    Anchor anchor = kSelf;  // whose detour it may take, if any
   };
 
   Kernel(RouterIndex index, const Pool& pool, bool uplink, TableWatch& watch, const Tracer& tracer,
@@ -36,6 +38,9 @@ class Kernel : public bpf::FlowStore {
   void anchor_host(Ipv4 address, Anchor anchor) override;
   void drop_host(Ipv4 address) override;
   void route_anchor(Anchor anchor, const std::optional<NextHop>& via) override;
+  void detour_anchor(Anchor anchor, uint8_t slot) override;
+  void set_detour(uint8_t slot, const Detour& detour) override;
+  void number_link(LinkNumber number, const std::optional<NextHop>& to) override;
   void anchor_router(uint32_t hardware, std::optional<Anchor> anchor) override;
   void choose_exits(const ExitChoice& choice) override {
     steering_ = bpf::steering_of(choice);
@@ -73,6 +78,7 @@ class Kernel : public bpf::FlowStore {
   std::optional<Preserved> restart();
 
   bool restarting() const { return old_ != nullptr; }
+  const Detours& detours() const { return old_ ? old_->detours_ : detours_; }
   bool uplink() const { return uplink_; }
   std::optional<Ipv4> in_pool(bool v6, Ipv4 address, const Ipv6& address6) const;
   std::optional<Exit> look_up(const Packet& packet) const;
@@ -104,6 +110,7 @@ class Kernel : public bpf::FlowStore {
 
   std::optional<Exit> look_up_outside(const Packet& packet) const;
   std::optional<Exit> look_up_anchor(Anchor anchor) const;
+  bool traces(Anchor anchor) const;
   void set_host(Ipv4 address, uint16_t route);
   void on_prefix_changed(const Prefix& prefix, std::string_view change);
   std::optional<Exit> look_up_prefix(const Packet& packet, uint8_t shortest) const;
@@ -125,6 +132,8 @@ class Kernel : public bpf::FlowStore {
   std::vector<Ipv4> watched_;
   boost::unordered_flat_map<uint32_t, Mac> phones_;
   std::vector<RouterIndex> anchors_;
+  Detours detours_;
+  __u64 detours_until_ = 0;
   std::map<Prefix, RouterIndex> prefixes_;     // kNone is unreachable
   std::set<uint8_t, std::greater<>> lengths_;  // that a prefix has had
   boost::container::flat_map<Mac, bpf::Outlet> outlets_;

@@ -267,6 +267,7 @@ void Machine::receive(Time now, Port port, Bytes frame) {
     return take_from_phone(sender, *packet, frame);
   }
   if (port == Port::wire) kernel_.count_answer(*packet, frame.size());
+  if (port == Port::radio && !packet->detour.empty()) return follow_detour(*packet, frame);
   packet->link_scoped() ? listen(port, frame) : forward(port, *packet, frame);
 }
 
@@ -328,6 +329,7 @@ void Machine::forward(Port port, const Packet& packet, Bytes frame) {
   set_ttl(copy, packet.v6, entering && packet.ttl >= kLeastRaisedTtl ? 255 : packet.ttl - 1);
   readdress(copy, exit->to, exit->port == Port::access ? kGatewayMac : radio_mac(index_));
   slow(port, exit->port, packet, copy);
+  if (const auto step = kernel_.detours().begin(exit->anchor)) return send_round(*step, packet, copy);
   if (exit->port == Port::radio) return enqueue(exit->to, packet, std::move(copy));
   if (exit->port == Port::wire) return leave_district(packet, copy);
   if (daemon_ && !paused_) {
@@ -349,9 +351,28 @@ void Machine::slow(Port in, Port out, const Packet& packet, Buffer& frame) {
   }
 }
 
+void Machine::follow_detour(const Packet& packet, Bytes frame) {
+  if (Detours::ends_at(packet.detour, number_of(radio_mac(index_)))) {
+    const Buffer bare = with_detour(frame, {});
+    return forward(Port::radio, parse_packet(bare).value(), bare);
+  }
+  if (kernel_.restarting()) return;  // the new daemon's programs number the links in their own way
+  if (const auto step = kernel_.detours().go_on(packet.detour)) send_round(*step, packet, frame);
+}
+
+void Machine::send_round(const Detours::Step& step, const Packet& packet, Bytes frame) {
+  Buffer out = with_detour(frame, step.option);
+  readdress(out, step.to, radio_mac(index_));
+  if (kernel_.watch(step.to).idle(now_.time_since_epoch() / 1ns)) raise(step.to, bpf::Alarm::stopped);
+  enqueue(step.to, packet, std::move(out));
+}
+
 void Machine::watch_sent(Mac neighbour) {
   if (kernel_.restarting()) return;  // the last daemon's programs raise their alarms to nobody
-  const bpf::Alarm alarm = kernel_.watch(neighbour).on_sent(now_.time_since_epoch() / 1ns);
+  raise(neighbour, kernel_.watch(neighbour).on_sent(now_.time_since_epoch() / 1ns));
+}
+
+void Machine::raise(Mac neighbour, bpf::Alarm alarm) {
   if (alarm == bpf::Alarm::none || !daemon_) return;
   // The daemon hears in a turn of its own, since the packet may be one that it is replaying.
   backlog_.emplace_back([=, this] {

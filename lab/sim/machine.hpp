@@ -64,6 +64,7 @@ class Machine : Host {
   std::vector<LeaseView> sampled_leases() const;
   void tell(Input input);
   void watch_sent(Mac neighbour);
+  void raise(Mac neighbour, bpf::Alarm alarm);
   void listen(Port port, Bytes frame);
   void hear(Time arrived, Port port, Bytes frame);
   template <class Inputs>
@@ -73,6 +74,8 @@ class Machine : Host {
   void leave_district(const Packet& packet, Bytes frame);
   void forward(Port port, const Packet& packet, Bytes frame);
   void slow(Port in, Port out, const Packet& packet, Buffer& frame);
+  void follow_detour(const Packet& packet, Bytes frame);
+  void send_round(const Detours::Step& step, const Packet& packet, Bytes frame);
   void enqueue(Mac neighbour, const Packet& packet, Buffer frame);
   void dequeue();
 

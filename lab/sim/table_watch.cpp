@@ -11,7 +11,9 @@ constexpr int kLongestLoop = 255;
 std::optional<RouterIndex> next_router(const Kernel& kernel, Ipv4 address) {
   const auto exit = kernel.look_up({.destination = address});
   if (!exit || exit->port != Port::radio) return std::nullopt;
-  return number_of(exit->to);
+  // A detour counts as one hop, to its end.
+  const auto end = kernel.detours().end_for(exit->anchor);
+  return end.value_or(number_of(exit->to));
 }
 
 // The routers on the way from `start` back to it, or none.
@@ -27,8 +29,11 @@ std::vector<RouterIndex> loop_through(RouterIndex start, Ipv4 address,
   return {};
 }
 
-bool passable(const std::vector<RouterIndex>& path, const Truth& truth) {
+bool passable(const std::vector<RouterIndex>& path, Ipv4 address, std::span<const Kernel* const> kernels,
+              const Truth& truth) {
   const auto blocked = [&](RouterIndex from, RouterIndex to) {
+    if (kernels[from]->detours().end_for(kernels[from]->look_up({.destination = address}).value().anchor))
+      return false;
     return std::ranges::none_of(truth.edges(from), [&](const Truth::Edge& edge) {
       const LinkSpec& link = truth.link(edge.link);
       return edge.to == to && link.up && link.loss[link.ends[0] == from ? 0 : 1] < 1;
@@ -70,7 +75,7 @@ void TableWatch::check(Time now, std::span<const Kernel* const> kernels, const T
     std::optional<size_t>& place = entry->second;
     if (place) loops_[*place].last = now - Time{};
     const auto path = loop_through(router, address, kernels);
-    if (path.empty() || !passable(path, truth)) {
+    if (path.empty() || !passable(path, address, kernels, truth)) {
       place.reset();
     } else if (!place) {
       place = loops_.size();

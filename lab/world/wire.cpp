@@ -21,6 +21,7 @@ constexpr uint8_t kDestinationOptions = 60;
 constexpr uint8_t kWrappingOption4 = 158;
 constexpr uint8_t kWrappingOption6 = 0x1e;
 constexpr size_t kFraming = 4;
+constexpr size_t kDetourOption = 24;
 
 template <class Address>
 Address load(const uint8_t* at) {
@@ -110,30 +111,41 @@ std::optional<Packet> parse_packet(Bytes frame) {
     packet.traffic_class = load_big_u16(ip.data()) >> 4;
     packet.source6 = load<Ipv6>(&ip[8]);
     packet.destination6 = load<Ipv6>(&ip[24]);
-    if (ip[6] == kDestinationOptions && ip.size() >= header + kFraming &&
-        ip[header + 2] == kWrappingOption6) {
+    while (packet.protocol == Protocol{kDestinationOptions} && ip.size() >= header + kFraming &&
+           ip[header + 2] == kWrappingOption6) {
       packet.protocol = Protocol{ip[header]};
       header += size_t{8} * (ip[header + 1] + 1);
     }
   }
   if (total < header || total > ip.size()) return std::nullopt;
   packet.payload = ip.subspan(header, total - header);
-  const size_t plain = packet.v6 ? kIpv6Header : kIpv4Header;
-  if (header > plain && (packet.v6 || ip[plain] == kWrappingOption4))
-    packet.wrapping = ip.first(header).subspan(plain + kFraming);
+  size_t option = packet.v6 ? kIpv6Header : kIpv4Header;
+  if (header <= option || (!packet.v6 && ip[option] != kWrappingOption4)) return packet;
+  if (header - option >= kDetourOption) {
+    packet.detour = ip.subspan(option + kFraming, kDetourOption - kFraming);
+    option += kDetourOption;
+  }
+  if (header > option) packet.wrapping = ip.first(header).subspan(option + kFraming);
   return packet;
 }
 
-Buffer with_wrapping(Bytes frame, Bytes wrapping) {
-  const Packet packet = parse_packet(frame).value();
+namespace {
+
+Buffer with_options(Bytes frame, const Packet& packet, Bytes detour, Bytes wrapping) {
   const size_t plain = packet.v6 ? kIpv6Header : kIpv4Header;
-  const size_t added = wrapping.empty() ? 0 : kFraming + wrapping.size();
   const auto protocol = static_cast<uint8_t>(packet.protocol);
   Writer out;
   out.put(frame.first(kEthernetHeader + plain));
-  if (added > 0 && packet.v6) out.u8(protocol).u8(added / 8 - 1).u8(kWrappingOption6).u8(wrapping.size());
-  if (added > 0 && !packet.v6) out.u8(kWrappingOption4).u8(added).zeros(2);
-  Buffer result = out.put(wrapping).put(packet.payload).take();
+  const auto add = [&](Bytes option, uint8_t next_header) {
+    if (option.empty()) return;
+    if (packet.v6) out.u8(next_header).u8(option.size() / 8).u8(kWrappingOption6).u8(option.size());
+    if (!packet.v6) out.u8(kWrappingOption4).u8(kFraming + option.size()).zeros(2);
+    out.put(option);
+  };
+  add(detour, wrapping.empty() ? protocol : kDestinationOptions);
+  add(wrapping, protocol);
+  const size_t added = out.size() - kEthernetHeader - plain;
+  Buffer result = out.put(packet.payload).take();
   uint8_t* ip = &result[kEthernetHeader];
   if (packet.v6) {
     store_big_u16(ip + 4, added + packet.payload.size());
@@ -145,6 +157,18 @@ Buffer with_wrapping(Bytes frame, Bytes wrapping) {
     store_big_u16(ip + 10, checksum({ip, plain + added}));
   }
   return result;
+}
+
+}  // namespace
+
+Buffer with_wrapping(Bytes frame, Bytes wrapping) {
+  const Packet packet = parse_packet(frame).value();
+  return with_options(frame, packet, packet.detour, wrapping);
+}
+
+Buffer with_detour(Bytes frame, Bytes detour) {
+  const Packet packet = parse_packet(frame).value();
+  return with_options(frame, packet, detour, packet.wrapping);
 }
 
 std::optional<Udp> parse_udp(const Packet& packet) {

@@ -31,6 +31,7 @@ struct Packet {
   uint8_t ttl = 64;
   uint8_t traffic_class = 0;
   Bytes payload;
+  Bytes detour;    // what follows the framing of a detour's option, which comes before the next
   Bytes wrapping;  // what follows the framing of the routers' own option, if it has one
 
   // IPv6 that never leaves its link, as all routing traffic is.
@@ -62,6 +63,8 @@ void mark_congestion(Buffer& frame, bool v6);
 
 // The same packet with that in place of Packet::wrapping. It is empty, or 4 bytes short of a multiple of 8.
 Buffer with_wrapping(Bytes frame, Bytes wrapping);
+// The same for Packet::detour, which is empty or has 20 bytes.
+Buffer with_detour(Bytes frame, Bytes detour);
 
 std::optional<Packet> parse_packet(Bytes frame);
 std::optional<Udp> parse_udp(const Packet& packet);

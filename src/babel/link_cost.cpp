@@ -40,8 +40,8 @@ uint16_t link_cost(uint16_t rxcost, uint16_t txcost) {
   const double penalty = 1 + kResidualWeight * (residual_loss(in) + residual_loss(out));
   const double cost = kMinCost * penalty / std::sqrt(in * out);
   // A link that is worse than poor loses so many packets that no call survives it, however short the path.
-  const double times_poor = std::max(cost / kPoorCost, 1.0);
-  return std::lround(std::min<double>(cost * times_poor * times_poor, kMaxCost));
+  const double excess = std::max(cost * cost / (kPoorCost * kPoorCost), 1.0);
+  return std::lround(std::min<double>(cost * excess * excess, kMaxCost));
 }
 
 void HelloHistory::on_hello(uint16_t seqno) {

@@ -48,14 +48,14 @@ class HelloHistory {
 };
 
 // A link that keeps failing comes back at once, since it may be the only way, but counts as poor until
-// it has stayed up for a while. Further failures double both that while and the cost.
+// it has stayed up for a while. A third failure makes it twice as dear.
 class FlapDamper {
  public:
   void on_failure(Time now);
   void on_up(Time now);
   bool damped(Time now) const { return now < damped_until_; }
   uint16_t least_cost(Time now) const {
-    return damped(now) ? kPoorCost << std::min(failures_ - 2, 2) : kMinCost;
+    return damped(now) ? kPoorCost * std::min(failures_ - 1, 2) : kMinCost;
   }
 
  private:

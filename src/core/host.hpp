@@ -51,6 +51,21 @@ struct Departure {
   Time seen_elsewhere;
 };
 
+// A router's own number for the link to one of its neighbours, from 1. It tells the routers nearby.
+using LinkNumber = uint8_t;
+
+// A way round a neighbour, to the router at the end of its `onward` link. With none, it leads round the link
+// alone, to that neighbour.
+struct Detour {
+  static constexpr size_t kMaxHops = 16;
+  static constexpr size_t kSlots = 64;  // the first stays empty
+
+  LinkNumber link = 0;
+  LinkNumber onward = 0;
+  uint32_t end = 0;                         // the lasting part of that router's id
+  std::array<LinkNumber, kMaxHops> hops{};  // each by the router that takes it, and then zeros
+};
+
 // The forwarding tables. Changes must take effect in the order given, and before any packet that is
 // sent after them leaves: loop freedom rests on that.
 //
@@ -68,6 +83,11 @@ class Forwarding {
   virtual void prefetch_host(Ipv4 /*address*/) const {}
 
   virtual void route_anchor(Anchor anchor, const std::optional<NextHop>& via) = 0;
+
+  // The anchor's packets take the detour in that slot in place of their next hop, if it has any hops.
+  virtual void detour_anchor(Anchor /*anchor*/, uint8_t /*slot*/) {}
+  virtual void set_detour(uint8_t /*slot*/, const Detour& /*detour*/) {}
+  virtual void number_link(LinkNumber /*number*/, const std::optional<NextHop>& /*to*/) {}
 
   // Packets for the outbound addresses of the router with that id follow the anchor, or are dropped.
   virtual void anchor_router(uint32_t /*hardware*/, std::optional<Anchor> /*anchor*/) {}

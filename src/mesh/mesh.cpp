@@ -163,6 +163,7 @@ bool Mesh::Parts::send_page(NeighbourId neighbour, const Fetch& fetch) {
   context.count("mesh.page_bytes", page.size());
   // A new session has not heard it yet.
   if (batcher.draining()) batcher.drain();
+  if (fetch.first == 0) routes.retell_links();
   return links.send_page(neighbour, page);
 }
 

@@ -22,13 +22,17 @@ struct Offers {
   uint16_t cost = 0;
   Time opened;
   Time fit_at;
-  bool paused = false;  // with its session
+  Time detours_end = kNever;
+  bool bypassed = false;  // by whatever detours there are
+  bool paused = false;    // with its session
   bool suspect = false;
   bool draining = false;
   bool lagging = false;
   uint16_t toll = 0;
   std::vector<Distance> distances;
+  std::vector<LinkNumber> onwards;
 
+  LinkNumber onward(Anchor anchor) const { return anchor < onwards.size() ? onwards[anchor] : 0; }
   Distance of(Anchor anchor) const { return anchor < distances.size() ? distances[anchor] : Distance{}; }
   uint32_t metric(Anchor anchor) const {
     return babel::extended(of(anchor).metric, cost, paused ? cost : std::min(cost, kPoorHop), kFarMetric);

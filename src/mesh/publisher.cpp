@@ -44,6 +44,14 @@ void Publisher::ask(Anchor anchor, Kind kind, Distance bound, uint8_t scope, Pac
   urgent_ |= pace == Pace::urgent;
 }
 
+void Publisher::name_onward(Anchor anchor, LinkNumber link) {
+  if (onward(anchor) == link) return;
+  Slot& slot = slots_.at(anchor);
+  slot.onward = link;
+  slot.onward_changed = true;
+  routine_.insert(anchor);
+}
+
 void Publisher::write_changes(EntryWriter& out, size_t room) {
   for (AnchorSet* queue : {&live_, &routine_}) {
     while (!queue->empty() && out.size() + kMaxChange <= room) {
@@ -54,12 +62,16 @@ void Publisher::write_changes(EntryWriter& out, size_t room) {
     }
   }
   urgent_ &= !live_.empty();
+  for (; has_links() && out.size() + kMaxChange + lists_.back().size() <= room; lists_.pop_back())
+    out.add({.kind = Kind::links, .row = lists_.back()}, {});
+  links_hurried_ = false;
 }
 
 void Publisher::write_change(EntryWriter& out, Anchor anchor) {
   Slot& slot = slots_[anchor];
   const Distance last = std::exchange(slot.sent, slot.current);
-  const bool was_defined = std::exchange(slot.defined, slot.wanted);
+  const bool was_defined = slot.defined;
+  slot.defined = slot.wanted;
   if (slot.defined && !was_defined) {
     --undefined_;
     write_known(out, anchor);
@@ -68,6 +80,9 @@ void Publisher::write_change(EntryWriter& out, Anchor anchor) {
   } else if (slot.sent != last) {
     out.add({.kind = kind_of_change(last, slot.sent), .anchor = anchor, .distance = slot.sent}, last);
   }
+  if (slot.onward_changed && was_defined && slot.defined)
+    out.add({.kind = Kind::onward, .anchor = anchor, .onward = slot.onward}, last);
+  slot.onward_changed = false;
   for (const Kind kind : {Kind::search, Kind::wish}) {
     const Ask ask = std::exchange(slot.ask(kind), {});
     if (!ask.waiting) continue;
@@ -90,6 +105,7 @@ void Publisher::write_known(EntryWriter& out, Anchor anchor) {
            .anchor = anchor,
            .id = anchors_.id_of(anchor),
            .row = row.bytes(),
+           .onward = slots_[anchor].onward,
            .distance = slots_[anchor].sent},
           {});
 }

@@ -24,10 +24,16 @@ class Publisher {
   void advertise(Anchor anchor, Distance distance, Pace pace);
   // `kind` is search or wish. It replaces one of that kind that has not gone yet.
   void ask(Anchor anchor, Entry::Kind kind, Distance bound, uint8_t scope, Pace pace, bool voluntary = false);
+  void name_onward(Anchor anchor, LinkNumber link);
+  LinkNumber onward(Anchor anchor) const { return anchor < slots_.size() ? slots_[anchor].onward : 0; }
+  // Lists of links wait for a batch that is going anyway, unless they are hurried.
+  void tell_links(Buffer list) { lists_.push_back(std::move(list)); }
+  void hurry_links() { links_hurried_ = true; }
+  bool has_links() const { return !lists_.empty(); }
 
   size_t live() const { return live_.size(); }
   bool has_urgent() const { return urgent_; }
-  bool has_routine() const { return !routine_.empty(); }
+  bool has_routine() const { return !routine_.empty() || links_hurried_; }
   bool owes_definitions() const { return undefined_ > 0; }
 
   // Adds what is waiting, routine entries last, up to `room` bytes in all.
@@ -47,8 +53,10 @@ class Publisher {
   struct Slot {
     Distance current;
     Distance sent;
-    bool wanted = false;
-    bool defined = false;
+    LinkNumber onward = 0;
+    bool onward_changed : 1 = false;
+    bool wanted : 1 = false;
+    bool defined : 1 = false;
     Ask search;
     Ask wish;
 
@@ -64,6 +72,8 @@ class Publisher {
   AnchorSet live_;
   bool urgent_ = false;  // some of those are
   AnchorSet routine_;
+  std::vector<Buffer> lists_;
+  bool links_hurried_ = false;
   size_t undefined_ = 0;
 };
 

@@ -4,7 +4,7 @@
 #include <queue>
 
 #include "mesh/offers.hpp"
-#include "mesh/publisher.hpp"
+#include "mesh/vicinity.hpp"
 
 namespace tidemesh::mesh {
 
@@ -18,7 +18,8 @@ inline constexpr Duration kPleaLifetime = 1s;
 // Loop freedom needs only that a router's next hop has advertised something strictly better than the router
 // itself ever has. So a router may advertise less than its true metric, and never raises it within a seqno:
 // what it advertises is its feasibility distance. A starved router asks those around it to discount their
-// routes until one is feasible. routes.cpp selects routes, and repair.cpp does the asking.
+// routes until one is feasible. routes.cpp selects routes, repair.cpp does the asking, and detours.cpp
+// carries the packets meanwhile.
 class Routes {
  public:
   Routes(Context& context, babel::Speaker& speaker, const Anchors& anchors, Publisher& publisher,
@@ -46,6 +47,9 @@ class Routes {
 
   Distance heard(NeighbourId neighbour, Anchor anchor) const { return offers_.at(neighbour).of(anchor); }
   void on_update(NeighbourId neighbour, Anchor anchor, Distance distance);
+  void on_onward(NeighbourId neighbour, Anchor anchor, LinkNumber link);
+  void on_links(Bytes list);
+  void retell_links() { vicinity_.retell(); }
   // The neighbour wants to be offered something strictly better than `bound`. A search is put to all its
   // neighbours, and spreads `depth` hops among those that route through it.
   void on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uint8_t depth, Pace pace,
@@ -89,6 +93,7 @@ class Routes {
     bool repaired = false;  // in this seqno, so its metric may be far below the true one
     bool advertised = false;
     bool in_review = false;
+    uint8_t detour = 0;         // its slot
     uint8_t looks_to_wait = 0;  // before disclose_losses() asks for a seqno again
   };
 
@@ -115,6 +120,7 @@ class Routes {
   Anchor end() const { return routes_.size(); }
 
   // routes.cpp
+  void on_suspicion_changed(NeighbourId neighbour);
   void shun(NeighbourId neighbour);
   void reconsider(NeighbourId neighbour);
   bool feasible(const Offers& offers, Anchor anchor) const;
@@ -132,6 +138,7 @@ class Routes {
   void publish(Anchor anchor, Pace pace);
   void retract(Anchor anchor);
   bool leaving(Anchor anchor) const;
+  bool leaves_dying_link(Anchor anchor, uint32_t from, uint32_t to) const;
   void consider_review(Anchor anchor);
   void review(Anchor anchor);
   void raise_seqno();
@@ -145,11 +152,22 @@ class Routes {
   bool loses_packets(NeighbourId neighbour) const;
   void disclose_losses();
   void ask_for_true_metrics(Anchor anchor);
-  std::optional<NeighbourId> detour(Anchor anchor, bool fit_or_not = false) const;
+  std::optional<NeighbourId> way_for_plea(Anchor anchor, bool fit_or_not = false) const;
   std::optional<Pace> grant_pleas(Anchor anchor, Distance& distance);
   void help(Anchor anchor, Distance bound, Pace pace, Duration delay);
   void pass_on_wish(Anchor anchor);
   void expire_pleas();
+
+  // detours.cpp
+  bool anchored() const;
+  void name_onward(Anchor anchor);
+  std::vector<Vicinity::Link> good_links(bool even_suspect) const;
+  uint8_t slot_of(LinkNumber link, LinkNumber onward) const;
+  void set_detours(NeighbourId neighbour, const std::vector<Detour>& ways);
+  void open_detours(NeighbourId neighbour);
+  void close_detours(NeighbourId neighbour);
+  void choose_detour(Anchor anchor);
+  Time poll_detours();
 
   Context& context_;
   babel::Speaker& speaker_;
@@ -157,6 +175,9 @@ class Routes {
   Publisher& publisher_;
   Mesh::Listener& listener_;
 
+  Vicinity vicinity_;
+  std::vector<Detour> detours_;  // from slot 1 on
+  bool detours_outdated_ = false;
   ByNeighbour<Offers> offers_;
   std::vector<Route> routes_;
   size_t reachable_ = 1;

@@ -140,6 +140,7 @@ bool Session::apply_entries(Bytes bytes) {
 void Session::apply(const Entry& entry) {
   if (entry.kind == Kind::define) return define(entry);
   if (entry.kind == Kind::retire) return undefine(entry.anchor);
+  if (entry.kind == Kind::links) return shared_.routes.on_links(entry.row);
   const bool for_us = entry.kind == Kind::wish && entry.scope == tag_of(shared_.context.id);
   const auto anchor = translate(entry.anchor);
   if (!anchor) {
@@ -149,6 +150,7 @@ void Session::apply(const Entry& entry) {
     return fetch_out_of_turn();
   }
   Routes& routes = shared_.routes;
+  if (entry.kind == Kind::onward) return routes.on_onward(neighbour_, *anchor, entry.onward);
   const Distance distance = entry.resolve(routes.heard(neighbour_, *anchor));
   const Pace pace = entry.urgent ? Pace::urgent : Pace::live;
   if (entry.kind != Kind::search && entry.kind != Kind::wish) {
@@ -174,6 +176,7 @@ void Session::define(const Entry& entry) {
   Reader row(entry.row);
   shared_.listener.read_row(neighbour_, *anchor, row);
   shared_.routes.on_update(neighbour_, *anchor, entry.distance);
+  shared_.routes.on_onward(neighbour_, *anchor, entry.onward);
   const auto early = early_pleas_.extract(entry.anchor);
   if (!early) return;
   // Its bound may be relative to a route that has gone since.

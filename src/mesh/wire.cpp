@@ -47,7 +47,13 @@ void read_body(Reader& in, Entry& entry) {
     case Kind::define:
       entry.id = {in.u64()};
       entry.distance = read_distance(in);
+      entry.onward = in.u8();
+      [[fallthrough]];
+    case Kind::links:
       entry.row = in.take(in.u8());
+      break;
+    case Kind::onward:
+      entry.onward = in.u8();
       break;
     case Kind::retire:
     case Kind::retract:
@@ -78,7 +84,13 @@ void write_body(Writer& out, const Entry& entry, Distance last) {
   switch (entry.kind) {
     case Kind::define:
       write_distance(out.u64(entry.id.value), entry.distance);
+      out.u8(entry.onward);
+      [[fallthrough]];
+    case Kind::links:
       out.u8(entry.row.size()).put(entry.row);
+      break;
+    case Kind::onward:
+      out.u8(entry.onward);
       break;
     case Kind::retire:
     case Kind::retract:
@@ -100,7 +112,7 @@ void write_body(Writer& out, const Entry& entry, Distance last) {
 }
 
 // Entries of such a kind can be grouped. Their bodies have seven bytes at most.
-bool names_routes(Kind kind) { return kind != Kind::define; }
+bool names_routes(Kind kind) { return kind != Kind::define && kind != Kind::links; }
 
 size_t size_of_varint(uint32_t number) { return (std::bit_width(number | 1) + 6) / 7; }
 
@@ -216,7 +228,8 @@ std::optional<std::vector<Entry>> read_entries(Bytes bytes) {
   if (!section.ok()) return std::nullopt;
   // A bound is relative to the change that goes with it.
   if (grouped)
-    std::ranges::stable_partition(entries, [](const Entry& entry) { return entry.kind < Kind::search; });
+    std::stable_partition(entries.begin(), entries.end(),
+                          [](const Entry& entry) { return entry.kind < Kind::search; });
   return entries;
 }
 

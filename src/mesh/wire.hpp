@@ -21,16 +21,28 @@ constexpr bool follows(Sequence later, Sequence earlier) { return static_cast<in
 // One fact about one of the sender's anchors. Several kinds are relative to the distance that the
 // sender last gave for it, which a reliable stream makes safe.
 struct Entry {
-  enum class Kind : uint8_t { define, retire, retract, lower, next_seqno, update, search, wish };
+  enum class Kind : uint8_t {
+    define,
+    retire,
+    retract,
+    lower,
+    next_seqno,
+    update,
+    search,
+    wish,
+    onward,
+    links
+  };
 
   static constexpr size_t kMaxRow = 20;
-  static constexpr size_t kMaxSize = 17 + kMaxRow;
+  static constexpr size_t kMaxSize = 18 + kMaxRow;
   static constexpr uint8_t kMaxScope = 127;
 
   Kind kind{};
   Anchor anchor = 0;
   RouterId id;             // define
-  Bytes row;               // define
+  Bytes row;               // define; links: a router's list of them, whatever the anchor
+  LinkNumber onward = 0;   // define, onward: the link that the sender's route takes, or 0
   uint8_t scope = 0;       // search: how many hops it may still spread; wish: the tag of the neighbour asked
   bool urgent = false;     // search, wish: it is to be passed on, and answered, at once
   bool voluntary = false;  // search: the route that it would replace still works

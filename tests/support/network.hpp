@@ -76,6 +76,9 @@ class RecordingHost : public Host, public Forwarding {
   void anchor_host(Ipv4 address, Anchor anchor) override { hosts[address] = anchor; }
   void drop_host(Ipv4 address) override { hosts.erase(address); }
   void route_anchor(Anchor anchor, const std::optional<NextHop>& via) override { anchors[anchor] = via; }
+  void detour_anchor(Anchor anchor, uint8_t slot) override { slots[anchor] = slot; }
+  void set_detour(uint8_t slot, const Detour& detour) override { detours.at(slot) = detour; }
+  void number_link(LinkNumber number, const std::optional<NextHop>& to) override { links[number] = to; }
   void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) override {
     prefixes[prefix] = via;
   }
@@ -94,6 +97,9 @@ class RecordingHost : public Host, public Forwarding {
   std::vector<Flow> every_phones_flows;
   std::map<Ipv4, Anchor> hosts;
   std::map<Anchor, std::optional<NextHop>> anchors;
+  std::map<Anchor, uint8_t> slots;
+  std::array<Detour, Detour::kSlots> detours;
+  std::map<LinkNumber, std::optional<NextHop>> links;
   std::map<Prefix, std::optional<NextHop>> prefixes;
   std::map<size_t, bpf::Outlet> outlets;
 

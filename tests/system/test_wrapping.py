@@ -164,15 +164,18 @@ def test_a_phones_error_leaves_by_the_exit_of_its_flow(street: Street) -> None:
 
 
 @pytest.mark.parametrize("address", [SERVER, SERVER6], ids=["4", "6"])
-def test_neither_a_phone_nor_the_internet_can_send_a_wrapped_packet(street: Street, address: str) -> None:
-    wrapping = b"\1" + bytes.fromhex(street.chosen.ctl("status")["id"][:6])
+@pytest.mark.parametrize("hops", [0, 16], ids=["exit", "detour"])
+def test_neither_a_phone_nor_the_internet_can_send_a_wrapped_packet(street: Street, address: str,
+                                                                    hops: int) -> None:
+    wrapping = b"\1" + bytes.fromhex(street.chosen.ctl("status")["id"][:6]) + bytes(hops)
     with closing(datagrams(street, address)) as call:
         for sender, receiver, guard in [(call.near, call.far, street.wide),
                                         (call.far, call.near, street.chosen)]:
             if address == SERVER:
-                level, name, framing = socket.IPPROTO_IP, socket.IP_OPTIONS, bytes([158, 8, 0, 0])
+                level, name, framing = socket.IPPROTO_IP, socket.IP_OPTIONS, bytes([158, 8 + hops, 0, 0])
             else:
-                level, name, framing = socket.IPPROTO_IPV6, socket.IPV6_DSTOPTS, bytes([0, 0, 0x1e, 4])
+                level, name = socket.IPPROTO_IPV6, socket.IPV6_DSTOPTS
+                framing = bytes([0, hops // 8, 0x1e, 4 + hops])
             for option in [framing + wrapping, b""]:
                 sender.setsockopt(level, name, option)
                 sender.send(b"wrapped" if option else b"bare")

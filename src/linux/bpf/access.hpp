@@ -73,7 +73,7 @@ extern "C" SECTION("tc") int access_in(__sk_buff* frame) {
   const __u32 peer = index_of(packet, packet.destination);
   if (peer == kOutbound) return drop(management);
   if (tables.isolate_phones != 0 && peer != kOutside && peer != kGateway) return drop(isolated);
-  if (packet.wrapped) return drop(wrapped_outside);
+  if (packet.wrapped || packet.detoured()) return drop(wrapped_outside);
   // Options could route it by source. The port is another phone's DHCP client.
   if (packet.options) return drop(not_for_phones);
   if (packet.protocol == IPPROTO_UDP && packet.port(frame) == (packet.v6 ? 546 : 68))

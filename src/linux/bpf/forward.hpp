@@ -1,6 +1,7 @@
 #pragma once
 
 #include "linux/bpf/border.hpp"
+#include "linux/bpf/detours.hpp"
 #include "linux/bpf/slowing.hpp"
 #include "linux/bpf/steering.hpp"
 #include "linux/bpf/wrapping.hpp"
@@ -75,9 +76,10 @@ template <Entrance kEntrance>
 INLINE Outcome forward(__sk_buff* frame, Packet& packet, __u8 ttl) {
   if (ttl == 0) return {.snag = Snag::out_of_hops};
   Hop hop{};
+  __u32 anchor = 0;
   Match match = Match::none;
   if (!packet.wrapped) {
-    match = find_hop(packet, hop);
+    match = find_hop(packet, hop, anchor);
     const bool needs_exit = kEntrance != Entrance::mesh && match != Match::longer;
     if (const __u32 exit = needs_exit ? exit_of_network(packet) : 0) {
       packet.wrapping = {exit};
@@ -107,8 +109,11 @@ INLINE Outcome forward(__sk_buff* frame, Packet& packet, __u8 ttl) {
     }
   }
   if (kEntrance != Entrance::mesh && wraps && !wrap(frame, packet)) return {drop(not_routable)};
-  if (!store(frame, 0, hop.macs)) return {drop(not_routable)};
   if (ttl != packet.ttl) packet.set_ttl(frame, ETH_HLEN, ttl);
+  if (const __u32 slot = detour_of(anchor, packet.wrapping.word)) {
+    if (const int verdict = begin_detour(frame, slot, length); verdict != kPass) return {verdict};
+  }
+  if (!store(frame, 0, hop.macs)) return {drop(not_routable)};
   if (hop.interface == tables.access) prepare_for_phone(frame, packet);
   if (length > IPV6_MIN_MTU && !packet.v6 && is_in_tunnel(hop))
     return {send_with_route(frame, hop.interface)};

@@ -9,7 +9,7 @@ enum class Match : __u32 { none, default_route, longer };
 
 // A hop with no interface is a route that drops. The pool has such a route, so its packets never take a
 // shorter prefix.
-INLINE Match find_hop(const Packet& packet, Hop& hop) {
+INLINE Match find_hop(const Packet& packet, Hop& hop, __u32& anchor) {
   const __u32 index = index_of(packet, packet.destination);
   const __u16 entry = index == kOutbound ? anchor_of(router_of(packet.destination)) : host_entry(index);
   if ((entry & kLocal) != 0) {
@@ -20,6 +20,7 @@ INLINE Match find_hop(const Packet& packet, Hop& hop) {
     return Match::longer;
   }
   if (entry != 0) {
+    anchor = entry;
     hop = tables.hops[tables.anchor_hops[entry % kAnchors]];
     return Match::longer;
   }

@@ -12,6 +12,7 @@ extern "C" SECTION("tc") int hub_out(__sk_buff* frame) {
   Packet packet;
   if (!packet.read(frame, ETH_HLEN) || stays_on_link(packet) || !cut_to_length(frame, packet))
     return drop(not_routable);
+  if (packet.detoured()) return drop(wrapped_outside);
   if (packet.wrapped) {
     if (!came_from_district(frame)) return drop(wrapped_outside);
     if (!packet.wrapping.has(kExit)) return unwrap(frame, packet) ? go_out_by_hub() : drop(not_routable);

@@ -43,5 +43,6 @@ template <typename T>
 INLINE constexpr T swapped(T value) {
   if constexpr (__BYTE_ORDER__ == __ORDER_BIG_ENDIAN__) return value;
   if constexpr (sizeof value == 2) return __builtin_bswap16(value);
+  if constexpr (sizeof value == 8) return __builtin_bswap64(value);
   return __builtin_bswap32(value);
 }

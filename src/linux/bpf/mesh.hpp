@@ -44,16 +44,16 @@ extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
   const bool from_phone = index_of(packet, packet.source) != kOutside;
   if (!from_phone && index_of(packet, packet.destination) == kOutside) return kPass;
   if (to_management(packet)) return drop(management);
-  if (on_link || (!packet.wrapped && is_for_router(packet)))
+  if (on_link || (!packet.wrapped && !packet.detoured() && is_for_router(packet)))
     return from_phone ? guard_router(frame, packet) : kPass;
   if (ethernet) {
     if (frame->vlan_present != 0) helper<BPF_FUNC_skb_vlan_pop>(frame);
   } else if (offset != 0) {
     // No helper takes the outer headers off, but the frame loses them as it comes in again.
     return helper<BPF_FUNC_redirect>(frame->ifindex, __u64{BPF_F_INGRESS});
-  } else if (!add_ethernet_header(frame, packet)) {
-    return drop(not_routable);
   }
+  if (packet.detoured()) return follow_detour(frame, packet, ethernet);
+  if (!ethernet && !add_ethernet_header(frame, packet)) return drop(not_routable);
   return relay<Entrance::mesh>(frame, packet);
 }
 

@@ -15,6 +15,7 @@ struct Wrapping {
   // Flags beside kExit.
   static constexpr __u32 kGuess = 0x08 << 24;
   static constexpr __u32 kFollowsQuote = 0x10 << 24;  // an ICMP error, on its way to the phone's router
+  static constexpr __u32 kBehindDetour = 1;           // in place of one that was not read
 
   __u32 word;
 
@@ -27,6 +28,10 @@ constexpr int kWrappingBytes = 8;
 // What comes before it: an option of IPv4, or one alone in a Destination Options header (RFC 4727).
 constexpr __u32 kFraming4 = 158U << 24 | kWrappingBytes << 16;
 constexpr __u32 kFraming6 = 0x1e << 8 | sizeof(Wrapping);
+// An Itinerary travels in the same way, ahead of any Wrapping.
+constexpr int kDetourBytes = 24;
+constexpr __u32 kDetourFraming4 = 158U << 24 | kDetourBytes << 16;
+constexpr __u32 kDetourFraming6 = (kDetourBytes / 8 - 1) << 16 | 0x1e << 8 | (kDetourBytes - 4);
 
 struct Packet {
   Address source;
@@ -42,6 +47,11 @@ struct Packet {
   __u8 protocol;
   __u8 ttl;
   __u16 start;  // the header's first two bytes, which hold the DSCP
+
+  // Nothing is then known of its wrapping, or in IPv6 of its payload.
+  __attribute__((always_inline)) bool detoured() const {
+    return !wrapped && wrapping.word == Wrapping::kBehindDetour;
+  }
 
   // False unless an IP header starts at `offset`.
   __attribute__((always_inline)) bool read(__sk_buff* frame, __u32 offset) {
@@ -65,7 +75,7 @@ struct Packet {
     v6 = frame->protocol == swapped<__u16>(ETH_P_IPV6);
     wrapping = {};
     constexpr __u32 kIsFragment = 1U << 31;
-    __u32 option[2];
+    __u32 option[2]{};
     if (v6) {
       ipv6hdr header;
       if (!load(frame, offset, header) || header.version != 6) return false;
@@ -77,8 +87,9 @@ struct Packet {
       ttl = header.hop_limit;
       options = false;
       __builtin_memcpy(&start, &header, sizeof start);
-      wrapped = protocol == IPPROTO_DSTOPTS && load(frame, payload, option) &&
-                (swapped(option[0]) & 0xffffff) == kFraming6;
+      if (protocol == IPPROTO_DSTOPTS) load(frame, payload, option);
+      wrapped = (swapped(option[0]) & 0xffffff) == kFraming6;
+      if ((swapped(option[0]) & 0xffffff) == kDetourFraming6) wrapping = {Wrapping::kBehindDetour};
       if (wrapped) {
         wrapping = {swapped(option[1])};
         protocol = swapped(option[0]) >> 24;
@@ -102,7 +113,9 @@ struct Packet {
     fragment = (swapped(header.frag_off) & 0x3fff) != 0 ? header.id | kIsFragment : 0;
     length = swapped(header.tot_len);
     options = header.ihl * 4U > sizeof header;
-    wrapped = options && load(frame, offset + sizeof header, option) && option[0] == swapped(kFraming4);
+    if (options) load(frame, offset + sizeof header, option);
+    wrapped = option[0] == swapped(kFraming4);
+    if (option[0] == swapped(kDetourFraming4)) wrapping = {Wrapping::kBehindDetour};
     if (wrapped) {
       wrapping = {swapped(option[1])};
       options = header.ihl * 4U != sizeof header + kWrappingBytes;

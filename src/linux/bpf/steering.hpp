@@ -81,7 +81,8 @@ INLINE void steer_error(__sk_buff* frame, Packet& packet, Hop& hop) {
     packet.wrapping = {exit != 0 ? exit : tables.steering.best[fingerprint & kFlowIsV4]};
   } else if (index_of(packet, packet.source) == kGateway) {
     packet.wrapping = {Wrapping::kFollowsQuote};
-    find_hop(quoted, hop);
+    __u32 anchor = 0;
+    find_hop(quoted, hop, anchor);
   }
 }
 

@@ -3,6 +3,7 @@
 #include "linux/bpf/arrivals.hpp"
 #include "linux/bpf/flows.hpp"
 #include "linux/bpf/garden_table.hpp"
+#include "linux/bpf/itinerary.hpp"
 #include "linux/bpf/outlet.hpp"
 #include "linux/bpf/provider_gauge.hpp"
 #include "linux/bpf/watch.hpp"
@@ -34,7 +35,7 @@ inline constexpr __u32 kRecentExits = 512;
 inline constexpr __u32 kBans = 8192;
 inline constexpr __u32 kPrefixes = 1 << 21;
 inline constexpr __u16 kBabelPort = 6696;
-// What phones leave free of a mesh link's MTU. journal/wrapping.md says why it is more than an exit needs.
+// What phones leave free of a mesh link's MTU. An exit takes 8 bytes of it, and a detour 24.
 inline constexpr __u32 kWrappingRoom = 32;
 
 // A host entry is 0 for no route, an anchor, or kLocal with a place in Tables::phones.
@@ -168,6 +169,7 @@ enum Drop : __u32 {
   wrong_guess,
   wrapped_outside,
   not_admitted,
+  detour_astray,
   drop_kinds
 };
 
@@ -206,6 +208,10 @@ struct Tables {
   Backlogs backlogs;
   Watch watches[kHops];
   __u8 anchor_hops[kAnchors];
+  __u8 anchor_detours[kAnchors];  // slots in `detours`
+  __u64 detours_until;
+  Itinerary detours[kDetourSlots];
+  __u8 link_hops[kHops];  // by the links' numbers
   Sender senders[kSenders];
   // When each group of stations will have paid for the frames that were copied to the daemon.
   __u64 control_paid[kStations];

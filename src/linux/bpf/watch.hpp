@@ -23,10 +23,12 @@ class Watch {
     both_ways_ |= of_phone;
   }
 
+  bool idle(__u64 now) const { return now - sent_at_ > kFlowGap; }
+
   // A phone's packet is going to the neighbour. With an alarm, the daemon checks the link.
   Alarm on_sent(__u64 now) {
     // A packet now and then is no flow.
-    if (now - sent_at_ > kFlowGap) {
+    if (idle(now)) {
       quiet_since_ = now;
       unanswered_ = 0;
     }

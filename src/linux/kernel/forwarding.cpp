@@ -10,6 +10,21 @@ void KernelForwarding::route_anchor(Anchor anchor, const std::optional<NextHop>&
   publish(parts_.programs.tables().anchor_hops[anchor % kMaxAnchors], parts_.next_hops.route_through(via));
 }
 
+void KernelForwarding::detour_anchor(Anchor anchor, uint8_t slot) {
+  publish(parts_.programs.tables().anchor_detours[anchor % kMaxAnchors], slot);
+}
+
+// A packet that meets half of the change ends at the wrong router, which drops it.
+void KernelForwarding::set_detour(uint8_t slot, const Detour& detour) {
+  bpf::Tables& tables = parts_.programs.tables();
+  tables.detours[slot % bpf::kDetourSlots] = bpf::itinerary_of(detour);
+  tables.detours_until = now().time_since_epoch() / 1ns + bpf::kDetourLifetime;
+}
+
+void KernelForwarding::number_link(LinkNumber number, const std::optional<NextHop>& to) {
+  publish(parts_.programs.tables().link_hops[number], parts_.next_hops.route_through(to));
+}
+
 void KernelForwarding::deliver_host(Ipv4 address, Mac phone) {
   __u64 mac = 0;
   std::memcpy(&mac, phone.bytes.data(), phone.bytes.size());

@@ -29,6 +29,9 @@ class KernelForwarding final : public KernelFlows {
         hosts_(parts.programs.hosts()) {}
 
   void route_anchor(Anchor anchor, const std::optional<NextHop>& via) override;
+  void detour_anchor(Anchor anchor, uint8_t slot) override;
+  void set_detour(uint8_t slot, const Detour& detour) override;
+  void number_link(LinkNumber number, const std::optional<NextHop>& to) override;
   void anchor_router(uint32_t hardware, std::optional<Anchor> anchor) override {
     parts_.programs.set_router(hardware, anchor);
   }

@@ -160,7 +160,7 @@ std::map<std::string_view, uint64_t> Programs::counters() {
       "guard_not_ip",          "guard_wrong_source",        "guard_not_for_phones", "guard_management",
       "guard_private_network", "guard_wrong_way_out",       "guard_over_rate",      "guard_banned",
       "guard_isolated",        "kernel_hole_before_replay", "kernel_no_error_sent", "kernel_wrong_guess",
-      "guard_wrapped",         "guard_not_admitted"};
+      "guard_wrapped",         "guard_not_admitted",        "kernel_detour_astray"};
   static_assert(kNames.size() == bpf::drop_kinds);
   std::map<std::string_view, uint64_t> counters{{"uplink_replies", uplink_replies()},
                                                 {"uplink_bytes_out", tables().bytes_out},
