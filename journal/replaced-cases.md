@@ -157,3 +157,36 @@ Another reader (a model), who wrote none of them, read the diffs and ran nothing
 
 The flood case of `test_a_lasting_doubt_of_a_living_uplink_ends_no_idle_connection` timed out once. Its last segment had to cross the test's own overflowing queue. In 30 runs, six had not done so after 6 s, and all six arrived once the queue was removed.
 The test now removes the queue after it sends. A second reader (a model) found the old test wrong, and the new one as strict about ended connections. It no longer shows delivery during the flood; the case of lost checks still shows delivery during a doubt.
+
+## Tests and checks that changed from 27c2bcd5 to bc806338
+
+Another reader (a model), who wrote none of them, read the diffs. It ran only the two scenarios whose seeds are counted here. The limits for void runs did not change.
+
+| What went or changed | Verdict |
+|---|---|
+| `named-address-just-after-a-merge` runs only in the simulator | **Looser.** The old test was right: it caught a slower start than 0.4.0's, which the simulator does not charge for. The new expected failure has no merge, and slows its router 80 times, for 40, so it would still fail at 0.4.0's speed. |
+| `ferry-on-a-full-channel` tries five seeds | **Looser:** any one of five is enough, for a fixed one. Its probes are lighter too, so seed 1's holding shows nothing about the router. |
+| `FairDrop`: a phone that pauses is spared | **Looser.** The rule by flow is withdrawn. But the pause is 800 ms, for 200, and the first 5 s are excused. The rule promises 200 ms and the queue's wait. |
+| `replay-takes-the-short-way` has 8 downloads, for 4 | Withdrawn: four no longer move a route, and the old file fails on 20 seeds of 20. As strict: it must still meet its subject, and holds on all 20. |
+| `silent-call-crosses-a-split` | As strict: it breaks the same check on 20 seeds of 20. The old one was not wrong, and holds on all 20. It was not kept as a passing scenario. |
+| `connection_kept` excuses a clone's reset | The old one was wrong by the stated allowance, which its other rules already made. As everywhere, the excuse outlasts the clone's stay. |
+| A border that has lost its translations: the old address gets no answer, and the test waits for the daemon to start | Stricter about who sends the reset. The 15 s no longer include the start, so nothing tests a phone that sends during it. |
+| The search for loops in tables takes a detour for one hop, which is always passable | As strict. Probes still show a loop inside one. |
+| Six scenarios, two tests of dying links, and a network behind one border lost their marks | Stricter. The last now waits for a ping, also in the case that passed before. |
+| Five tests of the portal and exits wait for news to spread | The old ones were wrong to expect it at once. Only the usual timeout bounds it. |
+| Shares by phone; a refusal after 30 s; a held router does not listen; a lamppost's MTU error; a flapping link's cost; grouped entries; hostapd's commands; the table's reader; `quick-reroute`; alerts on rates; 255 tunnels run alone | As strict or stricter. |
+| 2,050 sampled roams; a budget by link; the summary's targets; longer notice between districts | As strict or stricter. |
+| Series across each fault, from 100 routers | More is judged, but **the run is easier:** they make routers notice failures sooner. `--reroute-probes 0` gives the old run. |
+| On a shared channel, a light series ends at its next arrival after 3.05 s | **Looser:** a phone that is reached once and lost again is left to the stay series. |
+| On a shared channel, only half of the sample comes from the busiest 30 s | **Looser:** percentiles cannot be compared with older runs. |
+| On a shared channel, series start later and pause for 140 ms, and background series send 5 a second | A silence can only read longer. **Looser** otherwise: `roam_lost` has fewer probes to lose, and an outage takes longer to lose its five. |
+
+Four rows were added to the [limits](../docs/promises.md#limits), which claim that no router could do better.
+
+| Limit | Verdict |
+|---|---|
+| A call returns to a stopped daemon | **A choice.** The kernel could hold an unknown flow, as it does for a phone that seems away. That costs only time, and a paused router owes no new flow its 2 s. |
+| A quiet call leaves a dead router while its border is paused | **True only of this design.** The paused kernel knows the flow, and a copy at a neighbour would too. |
+| The same, with a rival on the same port | **A bug,** with no test. A MAC address in the wrapping would end it. |
+| A hang of over 40 s after a walk into another fragment | A limit. A visit to the border's side looks the same, and must start the 30 s again. |
+| A TCP connection is ended early after an unseen visit | A limit only for a router that does not look. One that asked a waiting phone by ARP each second would see it go, and could wait afresh. |
