@@ -20,12 +20,14 @@ add_custom_command(OUTPUT ${bpf_object} DEPENDS ${bpf_source} DEPFILE ${bpf_obje
   COMMAND ${BPF_COMPILER} -target ${bpf_target} -std=c++20 -O2 -g -fno-exceptions -Wall -Wextra
           -Wno-missing-field-initializers -I${CMAKE_CURRENT_SOURCE_DIR} -idirafter ${KERNEL_INCLUDE}
           -fdebug-prefix-map=${PROJECT_SOURCE_DIR}=. -MD -MF ${bpf_object}.d -c ${bpf_source} -o ${bpf_object})
-# The object stays in memory, so DWARF goes. Without .BTF.ext no function would be VERIFIED_ONCE.
+# The object stays in memory, so DWARF goes and the rest is compressed. Without .BTF.ext no function would be
+# VERIFIED_ONCE.
 find_program(BPF_STRIP NAMES llvm-strip llvm-strip-14 llvm-strip-19 REQUIRED)
 add_custom_command(OUTPUT ${bpf_object} APPEND
   COMMAND ${BPF_STRIP} --strip-debug --wildcard -N "LBB*" ${bpf_object})
-set_source_files_properties(linux/kernel/programs.cpp PROPERTIES
-  OBJECT_DEPENDS ${bpf_object} COMPILE_DEFINITIONS TIDEMESH_BPF_OBJECT="${bpf_object}")
+add_custom_command(OUTPUT ${bpf_object}.gz DEPENDS ${bpf_object} COMMAND gzip -9nkf ${bpf_object})
+set_source_files_properties(linux/kernel/bpf_object.cpp PROPERTIES
+  OBJECT_DEPENDS ${bpf_object}.gz COMPILE_DEFINITIONS TIDEMESH_BPF_OBJECT="${bpf_object}.gz")
 
 set(counters ${CMAKE_CURRENT_BINARY_DIR}/generated/counters.inc)
 string(REGEX REPLACE "/[^/;]+\\.cpp" "/*.[ch]pp" core_folders "${CORE_SOURCES}")

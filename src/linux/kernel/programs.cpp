@@ -12,17 +12,8 @@
 #include "admin/management.hpp"
 #include "linux/bpf/flow_store.hpp"
 #include "linux/io/text.hpp"
+#include "linux/kernel/bpf_object.hpp"
 #include "linux/kernel/put_entry.hpp"
-
-// On MIPS, the compiler's reference to an external name is wrong if the assembler finds the name local.
-asm(".pushsection .rodata\n"
-    ".globl tidemesh_bpf_start, tidemesh_bpf_end\n"
-    ".balign 8\n"
-    "tidemesh_bpf_start: .incbin \"" TIDEMESH_BPF_OBJECT
-    "\"\n"
-    "tidemesh_bpf_end:\n"
-    ".popsection");
-extern "C" __attribute__((visibility("hidden"))) const uint8_t tidemesh_bpf_start[], tidemesh_bpf_end[];
 
 namespace tidemesh::os {
 namespace {
@@ -99,9 +90,9 @@ void load(bpf_object* object) {
 
 Programs::Programs(const Pool& pool, bool border) {
   libbpf_set_print(nullptr);
+  const Buffer file = bpf_object_file();
   const std::unique_ptr<bpf_object, decltype(&bpf_object__close)> object(
-      bpf_object__open_mem(tidemesh_bpf_start, tidemesh_bpf_end - tidemesh_bpf_start, nullptr),
-      bpf_object__close);
+      bpf_object__open_mem(file.data(), file.size(), nullptr), bpf_object__close);
   if (!object) fail(errno, "cannot open the BPF programs");
   const size_t hosts_bytes = pool.size() * sizeof(uint16_t);
   bpf_map__set_max_entries(bpf_object__find_map_by_name(object.get(), "hosts"),
