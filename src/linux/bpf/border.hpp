@@ -97,14 +97,43 @@ INLINE __u32 exit_of_network(const Packet& packet) {
 
 enum class Passage : __u32 { refused, usual, after_pause };
 
-VERIFIED_ONCE Passage let_flow_out(__u32 owner, __u32 fingerprint, Role role, bool guess) {
-  FlowSet* set = guess ? lookup<FlowSet>(&let_out_flows, &owner) : find_or_add(&let_out_flows, owner);
+template <typename Set>
+INLINE Passage pass_by(Set* set, __u32 fingerprint, Role role, bool guess) {
   if (set == nullptr) return guess ? Passage::refused : Passage::usual;
   const __u64 now = flow_clock();
   const __u32 beat = FlowSet::beat_of(now);
   const FlowSet::Entry* flow = set->find(beat, fingerprint);
   const Passage passage = flow != nullptr && flow->idle(beat) > 1 ? Passage::after_pause : Passage::usual;
   return set->let_out(now, fingerprint, role, guess) ? passage : Passage::refused;
+}
+
+VERIFIED_ONCE bool fits_few_flows(__u32 owner, __u32 fingerprint) {
+  auto* few = find_or_add<FewFlows>(&few_let_out, owner);
+  return few != nullptr && few->has_place(flow_clock(), fingerprint);
+}
+
+VERIFIED_ONCE bool outgrow_few_flows(__u32 owner) {
+  const FewFlows* few = lookup<FewFlows>(&few_let_out, &owner);
+  FlowSet* set = find_or_add(&let_out_flows, owner);
+  if (set == nullptr) return false;
+  asm volatile("" : "+r"(few));  // or the two tests become arithmetic on pointers, which the verifier refuses
+  if (few != nullptr) few->add_to(*set);
+  return true;
+}
+
+VERIFIED_ONCE Passage pass_by_few_flows(__u32 owner, __u32 fingerprint, Role role, bool guess) {
+  return pass_by(lookup<FewFlows>(&few_let_out, &owner), fingerprint, role, guess);
+}
+
+VERIFIED_ONCE Passage let_flow_out(__u32 owner, __u32 fingerprint, Role role, bool guess) {
+  FlowSet* set = lookup<FlowSet>(&let_out_flows, &owner);
+  if (set == nullptr) {
+    const bool needs_place = !guess && role != Role::query;
+    if (!needs_place || fits_few_flows(owner, fingerprint) || !outgrow_few_flows(owner))
+      return pass_by_few_flows(owner, fingerprint, role, guess);
+    set = lookup<FlowSet>(&let_out_flows, &owner);
+  }
+  return pass_by(set, fingerprint, role, guess);
 }
 
 // Segments stray to a wrong border only for a moment. If one comes again after a pause, this is its exit, and

@@ -151,11 +151,8 @@ struct FlowSet {
     if (role == Role::query) return true;
     const __u32 beat = beat_of(now);
     Entry* place = find(beat, fingerprint);
-    if (guess && (place == nullptr || place->state != open || place->idle(beat) > kGuessLife)) return false;
-    Entry entry{.fingerprint = fingerprint, .exit = kExit};
-    if (place != nullptr) entry = *place;
-    // A SYN may yet be repeated by another exit.
-    entry.state = role == Role::opening ? only_syn : open;
+    if (guess && !bears_out_guess(place, beat)) return false;
+    Entry entry = as_let_out(place, fingerprint, role);
     if (place == nullptr) place = room(beat, fingerprint, kWays);
     if (place == nullptr) place = vacate(beat, fingerprint);
     if (place == nullptr) {
@@ -216,6 +213,20 @@ struct FlowSet {
   __u64 incomplete;            // the phone may have flows that began elsewhere, and are not here
 
  private:
+  friend struct FewFlows;
+
+  __attribute__((always_inline)) static bool bears_out_guess(const Entry* known, __u32 beat) {
+    return known != nullptr && known->state == open && known->idle(beat) <= kGuessLife;
+  }
+
+  __attribute__((always_inline)) static Entry as_let_out(const Entry* known, __u32 fingerprint, Role role) {
+    Entry entry{.fingerprint = fingerprint, .exit = kExit};
+    if (known != nullptr) entry = *known;
+    // A SYN may yet be repeated by another exit.
+    entry.state = role == Role::opening ? only_syn : open;
+    return entry;
+  }
+
   // A product, since the kernel's verifier knows no bound for a remainder.
   __attribute__((always_inline)) Entry* row_of(__u32 fingerprint) {
     unsigned long row = __u64{fingerprint % kFingerprints} * kRows / kFingerprints;

@@ -3,11 +3,23 @@
 #include <bpf/bpf.h>
 
 #include "admin/management.hpp"
+#include "linux/bpf/few_flows.hpp"
 #include "linux/kernel/tracked_flows.hpp"
 
 #include "linux/kernel/put_entry.hpp"
 
 namespace tidemesh::os {
+namespace {
+
+// The programs remove no set, so the listing cannot lose its place.
+std::vector<Ipv4> owners_in(const Fd& map) {
+  std::vector<Ipv4> found;
+  for (Ipv4 next; bpf_map_get_next_key(map.get(), found.empty() ? nullptr : &found.back(), &next) == 0;)
+    found.push_back(next);
+  return found;
+}
+
+}  // namespace
 
 KernelFlows::KernelFlows(Programs& programs, const std::optional<Preserved>& last) : programs_(programs) {
   if (!last) return;
@@ -50,7 +62,13 @@ void KernelFlows::let_out_tracked_flows(const Pool& pool) {
   } catch (const std::system_error& error) {
     log("cannot list the open connections (is nf_conntrack_netlink missing?): {}", error.what());
   }
-  for (const auto& [phone, set] : sets) write_set(FlowSide::let_out, phone, set);
+  for (const auto& [phone, set] : sets) {
+    const std::vector<Flow> flows = list(set);
+    bpf::FewFlows few{};
+    for (const Flow& flow : flows) few.let_out(flow_clock(), flow.fingerprint, bpf::Role::middle, false);
+    if (flows.size() > bpf::FewFlows::kMost || put_entry(programs_.few_let_out(), &phone, &few) != 0)
+      write_set(FlowSide::let_out, phone, set);
+  }
 }
 
 void KernelFlows::choose_exits(const ExitChoice& choice) {
@@ -72,23 +90,33 @@ ProviderTraffic KernelFlows::take_provider_traffic() {
   return bpf::take_traffic(tables.provider, bytes_taken_ - before);
 }
 
-// The programs remove no set, so the listing cannot lose its place.
 std::vector<Ipv4> KernelFlows::phones_with_flows(FlowSide side) {
-  std::vector<Ipv4> found;
-  const int map = programs_.flows(side).get();
-  for (Ipv4 next; bpf_map_get_next_key(map, found.empty() ? nullptr : &found.back(), &next) == 0;)
-    found.push_back(next);
+  std::vector<Ipv4> found = owners_in(programs_.flows(side));
+  if (side == FlowSide::hosted) return found;
+  std::ranges::sort(found);
+  std::vector<Ipv4> quiet = owners_in(programs_.few_let_out());
+  // What a phone has outgrown is freed here.
+  std::erase_if(quiet, [&](Ipv4 phone) {
+    return std::ranges::binary_search(found, phone) &&
+           bpf_map_delete_elem(programs_.few_let_out().get(), &phone) == 0;
+  });
+  found.insert(found.end(), quiet.begin(), quiet.end());
   return found;
 }
 
 void KernelFlows::forget_flows(FlowSide side, Ipv4 address) {
   bpf_map_delete_elem(programs_.flows(side).get(), &address);
-  if (side == FlowSide::hosted) bpf_map_delete_elem(programs_.tcp_ends().get(), &address);
+  bpf_map_delete_elem((side == FlowSide::hosted ? programs_.tcp_ends() : programs_.few_let_out()).get(),
+                      &address);
 }
 
 bpf::FlowSet KernelFlows::read_set(FlowSide side, Ipv4 address) {
   bpf::FlowSet set{};
   bpf_map_lookup_elem(programs_.flows(side).get(), &address, &set);
+  // Also if there is a set, which the programs may only just have made.
+  if (bpf::FewFlows few{};
+      side == FlowSide::let_out && bpf_map_lookup_elem(programs_.few_let_out().get(), &address, &few) == 0)
+    few.add_to(set);
   return set;
 }
 

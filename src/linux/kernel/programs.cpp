@@ -10,6 +10,7 @@
 #include <cstring>
 
 #include "admin/management.hpp"
+#include "linux/bpf/few_flows.hpp"
 #include "linux/bpf/flow_store.hpp"
 #include "linux/io/text.hpp"
 #include "linux/kernel/bpf_object.hpp"
@@ -99,6 +100,8 @@ Programs::Programs(const Pool& pool, bool border) {
                            hosts_bytes / sizeof(bpf::HostGroup));
   if (border) {
     bpf_map__set_max_entries(bpf_object__find_map_by_name(object.get(), "let_out_flows"), bpf::kPhonesLetOut);
+    bpf_map__set_max_entries(bpf_object__find_map_by_name(object.get(), "few_let_out"),
+                             bpf::kPhonesWithFewFlows);
     bpf_map__set_max_entries(bpf_object__find_map_by_name(object.get(), "windows"), bpf::kWindows);
   }
   load(object.get());
@@ -120,6 +123,7 @@ Programs::Programs(const Pool& pool, bool border) {
   hosted_flows_ = map("hosted_flows");
   tcp_ends_ = map("tcp_ends");
   let_out_flows_ = map("let_out_flows");
+  few_let_out_ = map("few_let_out");
   tables_ = share(tables_map_, sizeof(bpf::Tables));
   hosts_ = share(hosts_map_, hosts_bytes);
   const auto program = [&](const char* name) { return keep_program(object.get(), name); };

@@ -28,6 +28,7 @@ class Programs {
   const Fd& alerts() const { return alerts_; }
   // Of bpf::FlowSet, by Ipv4.
   const Fd& flows(FlowSide side) const { return side == FlowSide::hosted ? hosted_flows_ : let_out_flows_; }
+  const Fd& few_let_out() const { return few_let_out_; }
   const Fd& tcp_ends() const { return tcp_ends_; }
   const Fd& delivery_filter() const { return copy_delivered_.fd; }
   const Fd& report_filter() const { return copy_report_.fd; }
@@ -83,6 +84,7 @@ class Programs {
   Fd hosted_flows_;
   Fd tcp_ends_;
   Fd let_out_flows_;
+  Fd few_let_out_;
   std::shared_ptr<void> tables_;
   std::shared_ptr<void> hosts_;
   Program copy_access_;
