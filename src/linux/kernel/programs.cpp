@@ -124,6 +124,7 @@ Programs::Programs(const Pool& pool, bool border) {
   tcp_ends_ = map("tcp_ends");
   let_out_flows_ = map("let_out_flows");
   few_let_out_ = map("few_let_out");
+  windows_ = map("windows");
   tables_ = share(tables_map_, sizeof(bpf::Tables));
   hosts_ = share(hosts_map_, hosts_bytes);
   const auto program = [&](const char* name) { return keep_program(object.get(), name); };

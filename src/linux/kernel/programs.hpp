@@ -85,6 +85,7 @@ class Programs {
   Fd tcp_ends_;
   Fd let_out_flows_;
   Fd few_let_out_;
+  Fd windows_;  // only so that its memory shows among the daemon's
   std::shared_ptr<void> tables_;
   std::shared_ptr<void> hosts_;
   Program copy_access_;
