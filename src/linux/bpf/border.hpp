@@ -107,9 +107,10 @@ INLINE Passage pass_by(Set* set, __u32 fingerprint, Role role, bool guess) {
   return set->let_out(now, fingerprint, role, guess) ? passage : Passage::refused;
 }
 
-VERIFIED_ONCE bool fits_few_flows(__u32 owner, __u32 fingerprint) {
-  auto* few = find_or_add<FewFlows>(&few_let_out, owner);
-  return few != nullptr && few->has_place(flow_clock(), fingerprint);
+VERIFIED_ONCE __u32 place_among_few(__u32 owner, __u32 fingerprint, bool needed) {
+  const auto* few =
+      needed ? find_or_add<FewFlows>(&few_let_out, owner) : lookup<FewFlows>(&few_let_out, &owner);
+  return few != nullptr ? few->place_for(flow_clock(), fingerprint) : FewFlows::kMost;
 }
 
 VERIFIED_ONCE bool outgrow_few_flows(__u32 owner) {
@@ -121,16 +122,19 @@ VERIFIED_ONCE bool outgrow_few_flows(__u32 owner) {
   return true;
 }
 
-VERIFIED_ONCE Passage pass_by_few_flows(__u32 owner, __u32 fingerprint, Role role, bool guess) {
-  return pass_by(lookup<FewFlows>(&few_let_out, &owner), fingerprint, role, guess);
+VERIFIED_ONCE Passage pass_by_few_flows(__u32 owner, __u64 place, __u32 fingerprint, Role role, bool guess) {
+  auto* few = lookup<FewFlows>(&few_let_out, &owner);
+  return pass_by(few != nullptr && place < FewFlows::kMost ? &few->places[place] : nullptr, fingerprint, role,
+                 guess);
 }
 
 VERIFIED_ONCE Passage let_flow_out(__u32 owner, __u32 fingerprint, Role role, bool guess) {
   FlowSet* set = lookup<FlowSet>(&let_out_flows, &owner);
   if (set == nullptr) {
     const bool needs_place = !guess && role != Role::query;
-    if (!needs_place || fits_few_flows(owner, fingerprint) || !outgrow_few_flows(owner))
-      return pass_by_few_flows(owner, fingerprint, role, guess);
+    const __u32 place = place_among_few(owner, fingerprint, needs_place);
+    if (!needs_place || place < FewFlows::kMost || !outgrow_few_flows(owner))
+      return pass_by_few_flows(owner, place, fingerprint, role, guess);
     set = lookup<FlowSet>(&let_out_flows, &owner);
   }
   return pass_by(set, fingerprint, role, guess);

@@ -65,7 +65,8 @@ void KernelFlows::let_out_tracked_flows(const Pool& pool) {
   for (const auto& [phone, set] : sets) {
     const std::vector<Flow> flows = list(set);
     bpf::FewFlows few{};
-    for (const Flow& flow : flows) few.let_out(flow_clock(), flow.fingerprint, bpf::Role::middle, false);
+    for (size_t place = 0; place < std::min<size_t>(flows.size(), bpf::FewFlows::kMost); ++place)
+      few.places[place].let_out(flow_clock(), flows[place].fingerprint, bpf::Role::middle, false);
     if (flows.size() > bpf::FewFlows::kMost || put_entry(programs_.few_let_out(), &phone, &few) != 0)
       write_set(FlowSide::let_out, phone, set);
   }

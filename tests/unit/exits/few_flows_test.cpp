@@ -27,10 +27,11 @@ TEST(FewFlows, ActAsAWholeSetDoesUntilTheyAreOutgrown) {
     FewFlows few{};
     FlowSet whole{};
     __u64 now = 1;
-    for (__u32 next = flow(0); few.has_place(now, next); next = flow(random() % kFlows)) {
+    for (__u32 next = flow(0); few.place_for(now, next) < FewFlows::kMost; next = flow(random() % kFlows)) {
       const auto role = static_cast<Role>(random() % 4);
       const bool guess = random() % 3 == 0;
-      ASSERT_EQ(few.let_out(now, next, role, guess), whole.let_out(now, next, role, guess)) << seed;
+      FewFlows::Place& place = few.places[few.place_for(now, next)];
+      ASSERT_EQ(place.let_out(now, next, role, guess), whole.let_out(now, next, role, guess)) << seed;
       now += random() % 10 * __u64{1'000'000'000};
     }
     FlowSet grown{};
