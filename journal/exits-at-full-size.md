@@ -56,4 +56,4 @@ At 380a2a51, all 1,200 routers were ready after 66 s on Linux 6.18, in one start
 | 9102 | Void: a daemon waited 570 ms | 13, 69, 431 | 697 | 13.0, 22.8 |
 | 9103 | Void: a daemon waited 624 ms | 14, 50, 435 | 632 | 12.9, 21.3 |
 
-The largest memory was about 14 MB before. Borders' sets of flows are the likely cause, but that is not traced.
+The largest memory was about 14 MB before. [One border's sets of flows](busiest-routers-memory.md) explain most of the rise.
