@@ -76,5 +76,7 @@ Windows take away the drops that raised a link's cost, so we expected to need a 
 - **A least window of two segments** met delayed acknowledgements, and gave a flood 1.12 shares.
 - **Starvation came back.** To make room for windows, shares now fall from a wait of 300 ms, not 200. One of 200 phones then starved in 2 runs of 16, losing its repeats to the limit on waits. Lowering that limit for busy phones from 500 to 400 ms ended it, also for 280 phones.
 - **Clearing the flag corrupted wrapped IPv4 packets,** by restoring their old header length. The simulator could not show it, nor a test with one border. A download got 811 kbit/s, and the system test now has two borders.
+- **Connections without SACK lost fast retransmit.** Their sender needs three duplicate acknowledgements with one window. A window of three segments gives two, and the room added for each duplicate changes the window.
+  With 1% loss on 2 Mbit/s, one run of 18 s on real daemons had 24 timeouts, 1 fast recovery and 1,330 kbit/s. They are now left alone, which gave 2, 27 and 1,770.
 
 The lab's TCP had counted segments on the wire, and ignored the window. It now sends bytes' numbers and a scaled window, which grows from 64 kB as Linux's does.

@@ -11,8 +11,9 @@ constexpr uint8_t kAck = 0x10;
 constexpr uint8_t kEce = 0x40;
 constexpr uint8_t kCwr = 0x80;
 // Two NOPs, and the option's kind.
-constexpr uint32_t kTimestamps = 0x010108;
 constexpr uint32_t kSack = 0x010105;
+// The same, but a SYN has "SACK permitted" in place of the NOPs.
+constexpr uint32_t timestamps(bool syn) { return syn ? 0x040208 : 0x010108; }
 // The kind and length of a SYN's two further options.
 constexpr uint16_t kSegmentSize = 0x0204;
 constexpr uint32_t kWindowScale = 0x010303;
@@ -58,7 +59,7 @@ Buffer encode(const Segment& segment, size_t payload) {
   const uint8_t kind = (segment.syn ? kSyn : 0) | (segment.reset ? kRst : 0) | (segment.fin ? kFin : 0);
   out.u8(header / 4 << 4).u8(kind | ecn | (segment.acknowledges ? kAck : 0));
   out.u16(segment.syn ? segment.window : (segment.window + (1 << kShift) - 1) >> kShift).zeros(4);
-  out.number(kTimestamps, 3).u8(10).u32(segment.stamp).u32(segment.echo);
+  out.number(timestamps(segment.syn), 3).u8(10).u32(segment.stamp).u32(segment.echo);
   if (segment.syn)
     out.u16(kSegmentSize).u16(segment_bytes(false) + kTimestampBytes).number(kWindowScale, 3).u8(kShift);
   if (blocks > 0) out.number(kSack, 3).u8(2 + 8 * blocks);
@@ -82,7 +83,7 @@ std::optional<Segment> decode(Bytes bytes) {
   segment.window = in.u16() << (segment.syn ? 0 : kShift);
   in.take(4);
   if (!in.ok()) return std::nullopt;
-  if (header < kHeader || in.number(3) != kTimestamps) return segment;
+  if (header < kHeader || in.number(3) != timestamps(segment.syn)) return segment;
   in.u8();
   segment.stamp = in.u32();
   segment.echo = in.u32();

@@ -48,7 +48,9 @@ class Backlogs {
 struct Greeting {
   __u16 segment;
   __u8 scale;  // 1 more than the shift, or 0 for no such option
-  bool plain;  // they are well formed, and the window is neither signed nor shared with other paths
+  // They are well formed, and the window is neither signed nor shared with other paths. They also permit
+  // SACK: without it a sender sees a loss only by three more acknowledgements, all with the same window.
+  bool plain;
 };
 
 inline constexpr __u32 kMostOptionBytes = 40;
@@ -60,6 +62,7 @@ __attribute__((always_inline)) inline Greeting read_greeting(const __u8* options
     nothing,
     segment_size,
     window_scale,
+    sack_permitted,
     md5 = 19,
     authentication = 29,
     multipath = 30
@@ -70,6 +73,7 @@ __attribute__((always_inline)) inline Greeting read_greeting(const __u8* options
   __u64 next = 0;
   __u64 segment = 0;
   __u64 scale = 0;
+  __u64 sack = 0;
   __u64 faults = 0;
   // One step for each byte, with no branch, is what the verifier takes most easily.
   for (__u64 at = 0; at < kMostOptionBytes; ++at) {
@@ -81,12 +85,13 @@ __attribute__((always_inline)) inline Greeting read_greeting(const __u8* options
     const __u64 scales = starts * is(kind, window_scale);
     faults |= scales * (scale | (size ^ 3));
     scale |= scales * (options[at + 2] + 1);
+    sack |= starts * is(kind, sack_permitted);
     faults |= starts *
               (is(kind, md5) | is(kind, authentication) | is(kind, multipath) | has_size * is_below(size, 2));
     next += starts * (is(kind, end) * (kMostOptionBytes - at) + is(kind, nothing) + has_size * size);
   }
   return {static_cast<__u16>(segment), static_cast<__u8>(scale),
-          faults == 0 && next == kMostOptionBytes && scale <= 15};
+          faults == 0 && sack != 0 && next == kMostOptionBytes && scale <= 15};
 }
 
 // What a border lets the far end of one connection have in flight. It never raises the phone's own window,

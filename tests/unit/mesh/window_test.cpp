@@ -46,9 +46,16 @@ TEST(Greeting, ReadsTheOptionsOfCommonStacks) {
 }
 
 TEST(Greeting, IsNotPlainIfSignedMultipathOrMalformed) {
-  for (const Buffer& options : std::vector<Buffer>{
-           {19, 18}, {29, 16}, {30, 4}, {8, 0}, {8, 41}, {3, 3, 15}, {3, 2}, {3, 3, 1, 3, 3, 2}})
+  for (Buffer options : std::vector<Buffer>{
+           {19, 18}, {29, 16}, {30, 4}, {8, 0}, {8, 41}, {3, 3, 15}, {3, 2}, {3, 3, 1, 3, 3, 2}}) {
+    options.insert(options.begin(), {4, 2});
     EXPECT_FALSE(greeting(options).plain) << testing::PrintToString(options);
+  }
+}
+
+TEST(Greeting, IsPlainOnlyIfItPermitsSack) {
+  EXPECT_TRUE(greeting({2, 4, 5, 148, 4, 2}).plain);
+  EXPECT_FALSE(greeting({2, 4, 4, 2, 1, 3, 3, 7}).plain);
 }
 
 TEST(Window, StaysThePhonesUntilItIsFlagged) {
