@@ -17,18 +17,23 @@ extern "C" SECTION("tc") int hub_out(__sk_buff* frame) {
     if (!came_from_district(frame)) return drop(wrapped_outside);
     if (!packet.wrapping.has(kExit)) return unwrap(frame, packet) ? go_out_by_hub() : drop(not_routable);
   }
+  packet.hide_from_verifier(frame);
   const __u32 to = index_of(packet, packet.destination);
   if (to == kCheckSource || index_of(packet, packet.source) == kCheckSource)
     return turn_check_round(frame, to == kCheckSource);
   if (to != kOutside) count_answer(frame, packet);
+  packet.hide_from_verifier(frame);
   if (frame->ingress_ifindex == tables.uplink) follow_sender(frame, packet, to);
   packet.hide_from_verifier(frame);
   if (frame->ingress_ifindex == 0) allow_for_wrapping(frame, packet);
+  packet.hide_from_verifier(frame);
   const Outcome outcome = forward<Entrance::hub>(frame, packet, packet.ttl);
   if (outcome.snag == Snag::none) return outcome.verdict;
+  packet.hide_from_verifier(frame);
   if (outcome.snag == Snag::too_long && split(frame, packet, outcome.mtu)) return go_out_by_hub();
   if (outcome.snag == Snag::exit_awaited) return drop(no_route);
   if (outcome.snag == Snag::exit_lost && packet.protocol == IPPROTO_TCP) return send_reset(frame, packet);
+  packet.hide_from_verifier(frame);
   return send_error(frame, packet, outcome);
 }
 
