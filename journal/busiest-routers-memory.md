@@ -32,6 +32,8 @@ In the first pair the border's maps of flows fell from 2,171 to 1,523 kB. In the
 
 The second change flatters the lab, whose phones have a flow or two. It helps with phones in pockets and with passers-by. A phone in use soon has nine flows, and costs what it did.
 Its first form searched the eight entries in two functions, and took the verifier of Linux 6.1 up to 8,000 more steps than one function that gives an index.
+Merged with detours, `hub_out` took 133,000 steps. Hiding the header from the verifier between its five stages brought that to 109,000; a packet's cost was not measured again.
+Hiding it inside `forward` gained nothing, and with the snag hidden too the daemon did not start on 6.1.
 
 ## Not taken
 
