@@ -45,3 +45,21 @@ But that was one run on a shared machine, and it rerouted no faster (800 ms at p
 At 8232c2a, `rush --seed 4401` ran three times in turns with 0.3.0. The first two turns held. In the third, 0.3.0 broke `roam_reached` once and 0.4.0 141 times, with 126 roams over 2 s.
 Neither run was void. Both took a fifth more processor time than in the other turns, so the machine was slower then. The five breaks that the output kept were all of packets from one router, for 1 to 3 s.
 It is not traced.
+
+## With NAT
+
+With [a punctual lab](punctual-lab.md), `storm --seed 7101` broke `roam_reached` 1,187 times and `connection_kept` 1,155 times at 270128a5. 0.4.0 broke nothing on the same machine, nor did the simulator. Both real runs were void.
+A run at d5eb4384 broke them 1,404 and 1,385 times, and kept each probe's path and each router's counters.
+
+Of 22,084 series toward the internet after a roam, 1,358 took over 1.7 s. Of as many toward the phone, 11 did. The former sent 19,007 probes:
+
+| Last seen | Probes | Counter there |
+|---|---|---|
+| At six routers between the crowd and its new border | 11,807 | `kernel_over_pace` |
+| At the phone's own router | 3,185 | Mostly `kernel_no_route`, which also counts a packet that waits for its exit |
+| At one router on a longer way | 884 | Not read |
+| At the border | 716 | `kernel_wrong_guess` |
+| Delivered | 1,685 | |
+
+So the pace dropped most of them. Phones that wait for their flows' exits try again and again, and then all reach the same few links. Those routers had also cut their pace, one of them 16 times.
+The first suspects, the routing lock and `kernel_no_route`, explain few of the losses.
