@@ -33,3 +33,11 @@ A router that is new again takes every absent router that a welcome names for a 
 **Cost.** A router that has lost its disk cannot tell that it is not new, and does the same. The lease file has one more entry, which 0.3.0 skips.
 
 **Test.** `router-added-during-a-split`, which makes duplicates on 19 of 20 seeds without the fix.
+
+## A former owner behind a router that it never met
+
+One tentative lease after a first meeting was listed as a missed promotion, and taken for the fault above. A trace showed that the routers were right. The lease had run out, so the phone named a free address.
+The seats before it were those of routers 10, 11 and 15, its owner. Both 10 and 11 were cut off. Router 11 knew 15, but 10 had heard of neither, and still took the address for its own.
+
+The lab's check stopped at the first absent seat. It now goes past one that the router before it has never heard of, and no other.
+`former-owner-behind-a-router-it-never-met` demands the tentative lease. It failed the old check on 40 seeds of 40.

@@ -56,6 +56,10 @@ bool seems_new_to(const Inquiry& inquiry, RouterIndex router, RouterIndex other,
   });
 }
 
+bool never_heard_of(const Timeline& timeline, RouterIndex router, RouterIndex other, Duration t) {
+  return !timeline.together(router, other, 0s, 0s) && !timeline.heard_of(router, t)[other];
+}
+
 }  // namespace
 
 Share::Share(const Inquiry& inquiry, RouterIndex router, Duration from, Duration to)
@@ -69,20 +73,25 @@ Share::Share(const Inquiry& inquiry, RouterIndex router, Duration from, Duration
            !timeline.together(router, other, since, since) &&
            std::ranges::none_of(timeline.faults(since, to), met);
   };
-  // A new router's arc is that of the one before it, until that one has heard.
+  const auto before = [&](size_t seat) { return (seat + seats.size() - 1) % seats.size(); };
+  const auto absent = [&](RouterIndex other) {
+    return other != router && !timeline.together(router, other, from, to);
+  };
+  // A new router's arc is that of the one before it, until that one has heard. An absent router between them
+  // ends that arc only if it has been heard of.
   const auto has_arc = [&](size_t seat) {
-    if (seats[seat].router != router && !timeline.together(router, seats[seat].router, from, to))
-      return false;
+    if (absent(seats[seat].router)) return false;
     std::vector<RouterIndex> heirs;
     while (heirs.size() + 1 < seats.size()) {
       heirs.push_back(seats[seat].router);
-      seat = (seat + seats.size() - 1) % seats.size();
+      seat = before(seat);
       const RouterIndex former = seats[seat].router;
       const auto is_new = [&](RouterIndex heir) {
+        if (absent(heir)) return never_heard_of(timeline, former, heir, to);
         return seems_new(timeline, heir, to) || seems_new_to(inquiry, heir, former, to);
       };
       if (!timeline.steady(router, former, from, to) && std::ranges::all_of(heirs, is_new)) return false;
-      if (!timeline.together(router, former, from, to)) break;
+      if (absent(former) && !never_heard_of(timeline, seats[before(seat)].router, former, to)) break;
     }
     return true;
   };
