@@ -94,3 +94,13 @@ reports nothing. The router, in doubt, cleared the entry after 0.7 s. The phone 
 
 This only moves the race: a WPA3 or OWE phone that returns in the second before its entry is cleared still reconnects. The cure is to ask hostapd for the station's `inactive_msec` first, which a
 handshake under way should reset. That is untried.
+
+## A timeout is no measure of a clock
+
+A storm on starved daemons deauthenticated a phone that had no rival. To look for that, 12 simulated routers were paused at random under 30 roaming phones, and in half of the runs slowed 100 to 3,000 times.
+Two runs of 177 did the same. In both, a router read a sleeper's arrival late, and compared it with a location from 2.6 and 6.8 s before. It allowed the retry timeout for the other clock's lag, and stalls had swollen that to 7 and 10 s.
+
+The first guess was the rule that gives a phone more time after a late timer. That put one deauthentication off by 4 s, but did not cause it.
+
+A clock runs on from the quickest reading that it has heard, so later stalls add nothing to its lag. The allowance is now 1 s at most. If a clock does lag by more, a router may take a route wrongly, and the one that loses it asks its phone.
+None of 190 such runs then broke `address_kept`. `slow-spell-leaves-no-doubt-about-a-later-roam` failed on 40 seeds of 40 before, and on none after. The real storm was not traced, so it may have had another cause.

@@ -13,6 +13,8 @@ using table::Claim;
 constexpr size_t kMaxStations = 8192;
 // Clocks tick coarsely, and each is a little behind those that it hears.
 constexpr Duration kClockSkew = 750ms;
+// A clock lags by the quickest delivery that it has had, so the stalls that swell a timeout do not add to it.
+constexpr Duration kLongestClockLag = 1s;
 // A phone's time to answer after a plain roam. Its entry should be cleared before it can come back.
 constexpr Duration kShortWait = 300ms;
 // The same for one that was here a moment before. If it is straight back, WPA3 keeps it waiting for a second,
@@ -331,7 +333,8 @@ Located Presence::locate(const Station& station, Ipv4 address) const {
   if (own && best.last_run) return {.kind = Kind::here, .left = since};
   // Each hop of the way puts that router's clock further behind.
   const Anchor anchor = table_.location(address).anchor;
-  const Duration error = kClockSkew + (mesh_.next_hop(anchor) ? mesh_.timeout(anchor, 0) : 0s);
+  const Duration trip = mesh_.next_hop(anchor) ? mesh_.timeout(anchor, 0) : 0s;
+  const Duration error = kClockSkew + std::min(trip, kLongestClockLag);
   return {.kind = Kind::elsewhere, .latest = table_.clock().time_of(best.version) + error};
 }
 
