@@ -50,3 +50,8 @@ The JUnit file leaves out pytest's sections, so a failure's logs never reached t
 
 GCC evaluates arguments from the right, and Clang from the left, and 23 of the explorer's calls drew in two. They now draw in GCC's order.
 For 200 seeds of each of the six mixes, both compilers print what GCC printed before. `generate` already agreed, in 24 trials.
+
+## A deliberate break that only dice caught
+
+`ack_before_saving` shows only if an ACK leaves in the few milliseconds before a power cut. `power-cut` has a join every 20 ms, and caught it on 12 seeds of 20, so a change of the wire lost it.
+`power-cut-among-acks` has one every millisecond. It catches the break on all 20, and holds on all 20 without it. `power-cut` stays as it was.

@@ -55,16 +55,16 @@ The price is that a location which catch-up brings later than that is not held. 
 location, and outbid it by one version. That also beat or tied with router 3's, which asked its sleeper by deauthenticating it.
 
 The first guess was a fault of router 11. But for all that it knows the sleeper is still there, and is owed its packets. Router 3 sees a version within a second of its own, which may be a real sighting.
-So this is the stated limit for a rival. The check knew it only for one that had *used* the address in the last 10 s. This rival had left before its ACK, and a location outlasts its phone.
+That is like the stated limit for a rival, but the check allows it only for one that had *used* the address in the last 10 s. This rival had left before its ACK, and a location outlasts its phone.
 
 | Option | Outcome |
 |---|---|
 | A router takes no route back for a silent phone until its tables are in step | Reasoned through. A sleeper that stayed loses packets meanwhile. If the rival's location is the latest, both routers still outbid it, and tie. |
 | A location carries its sighting's time beside its version | Not built. It would settle this without the phone, for one more field on the wire and in every table. The sleeper is back in 0.1 to 0.8 s as it is. |
 | The check accepts any rival that the address ever had | No. It would excuse a router that outbids the phone's own location. |
-| **The check looks for the take-back itself** | Chosen. In the last 10 s the uninformed router published exactly one version above a location from a router that the phone had never visited. |
+| The check looks for the take-back itself | Built, and all of 300 seeds held. The second reader refused it: the second option would cure the fault, so this is an allowance in place of a fix. |
 
-All of 300 seeds now hold. `rival-that-has-left-puts-a-sleepers-place-in-doubt` failed the old check on 40 seeds of 40, and has exactly one recall on each.
+So it is open. `rival-that-has-left-puts-a-sleepers-place-in-doubt` fails on 40 seeds of 40, with exactly one recall on each.
 
 ## What is left
 

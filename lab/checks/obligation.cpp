@@ -40,26 +40,6 @@ bool location_in_doubt(const Inquiry& inquiry, PhoneIndex phone, const Stay& sta
   });
 }
 
-// The router has outbid, by one version, a location from where the phone has never been. A rival leaves that
-// behind however long ago it went, and even if it never heard its ACK.
-bool outbid_a_rival(const Inquiry& inquiry, const Hold& hold, RouterIndex router, Duration from,
-                    Duration to) {
-  const auto published = [](const TableEvent* event) {
-    return event->kind == EventKind::location && event->at == event->router;
-  };
-  const auto of_a_rival = [&](const TableEvent* event) {
-    return published(event) && std::ranges::none_of(inquiry.ledger.stays(hold.phone), [&](const Stay& stay) {
-             return stay.router == event->router && stay.begin <= event->t;
-           });
-  };
-  return std::ranges::any_of(inquiry.said.about(hold.address, router), [&](const TableEvent* own) {
-    return published(own) && from < own->t && own->t <= to &&
-           std::ranges::any_of(inquiry.said.about(hold.address), [&](const TableEvent* other) {
-             return other->version + 1 == own->version && other->t <= own->t && of_a_rival(other);
-           });
-  });
-}
-
 // Its first probe or DHCP request from `t` on.
 Duration next_packet(const Inquiry& inquiry, PhoneIndex phone, Duration t) {
   const auto& all = inquiry.record.series;
@@ -165,9 +145,7 @@ bool order_in_doubt(const Inquiry& inquiry, const Hold& hold, const Stay& stay, 
       last != kNone && last != stay.router &&
       (t - timeline.reach_limit() < stay.begin ||
        !timeline.ever_together(last, stay.router, stay.begin, std::max(stay.begin, since)));
-  if (uninformed && (std::ranges::any_of(inquiry.ledger.users_of(address), rival) ||
-                     outbid_a_rival(inquiry, hold, last, std::max(since, stay.begin), t)))
-    return true;
+  if (uninformed && std::ranges::any_of(inquiry.ledger.users_of(address), rival)) return true;
   const Spell* spell = timeline.spell_at(stay.router, t);
   const bool news = since < stay.begin || (spell != nullptr && since < spell->begin);
   return (news && std::ranges::any_of(inquiry.ledger.sights(phone), just_before)) ||

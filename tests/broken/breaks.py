@@ -33,7 +33,7 @@ REFUSES = "if (standing.barred()) return refuse(env, exchange, standing);"
 BREAKS = [
     Break("ack_before_a_neighbour_saves", "lease_saved", "lacks", "power-cut-and-lost-disk",
           "leasing/witness.cpp", "if (searches_.size() == kMaxSearches)", "if (BROKEN) return done(true); OLD"),
-    Break("ack_before_saving", "lease_saved", "lacks", "power-cut", "leasing/store.cpp",
+    Break("ack_before_saving", "lease_saved", "lacks", "power-cut-among-acks.sim", "leasing/store.cpp",
           "void Store::save(const Claim& record, Done done) {", "OLD if (BROKEN) return done(true);"),
     Break("lend_an_address_twice", "lease_saved", "in one fragment", "crowd-over-thin-links.sim",
           "ownership/steward.cpp", "env.keeps(Safeguard::reservation) &&", "!BROKEN && OLD"),

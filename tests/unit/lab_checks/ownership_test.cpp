@@ -264,29 +264,6 @@ TEST(AddressKept, LetsASleeperBeThrownOffForARivalOnlyUntilItsLastRouterKnowsTha
   EXPECT_EQ(violations(false, 31s), 1);
 }
 
-TEST(AddressKept, LetsASleeperBeThrownOffOnlyJustAfterItsCutOffLastRouterHasOutbidARivalThatLeft) {
-  const auto violations = [](RouterIndex rivals, uint32_t version, Duration outbid, double cut_off = 15) {
-    Trial trial(3, R"({"t": 14, "do": "sleep", "phone": 0, "seconds": 60})" + ("\n" + split(cut_off, 40, 0)));
-    const auto publishes = [&](Duration t, RouterIndex router, uint32_t published) {
-      trial.record.table_events.push_back(
-          {t, router, kAddress, kNone, kNone, router, published, EventKind::location});
-    };
-    trial.stands(5s, 0, 0);
-    trial.acks(6s, 0, 0);
-    trial.spreads(6s, 6s);
-    trial.stands(15s, 0, 2);
-    publishes(20s, rivals, 80);
-    publishes(outbid, 0, version);
-    trial.sees(41s, 0, 2, Saw::deauth);
-    return trial.violations(Check::address_kept);
-  };
-  EXPECT_EQ(violations(1, 81, 40100ms), 0);
-  EXPECT_EQ(violations(2, 81, 40100ms), 1) << "it outbid the phone's own location";
-  EXPECT_EQ(violations(1, 82, 40100ms), 1) << "it passed for a later sighting";
-  EXPECT_EQ(violations(1, 81, 42s), 1) << "it had not outbid anything yet";
-  EXPECT_EQ(violations(1, 81, 40100ms, 19), 1) << "it knew that the phone had left";
-}
-
 TEST(AddressKept, LetsASleeperThatCrossedASplitBeThrownOffOnlyAtTheMerge) {
   for (const Duration t : {39s, 41s, 51s}) {
     Trial trial(24, R"({"t": 14, "do": "sleep", "phone": 0, "seconds": 60})" + ("\n" + split(15, 40, 11)));
