@@ -18,6 +18,7 @@ The loser's border named the loser's flow, from the same address and port. Any e
 
 Two rules end it. A rival's location that is outbid at once is no roam. And a border's word fills gaps: it overrules neither the old router, nor, once the search is over, an exit that is in use.
 A MAC address in every wrapping would let borders tell rivals apart, for six more bytes in each packet. Without it, a phone whose old router is dead can still be given its rival's exit.
+That is an open bug: `quiet-call-gets-its-rivals-exit` breaks on 20 seeds of 20, and on none without the rival. Its extra flows make sure that the two phones share a port.
 
 ## A waiting flow is evidence
 
