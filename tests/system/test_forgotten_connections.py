@@ -1,5 +1,10 @@
 """A connection whose translation is gone can never go on, so its phone is told."""
 
+import contextlib
+import select
+import socket
+import time
+from pathlib import Path
 from typing import Callable
 
 import pytest
@@ -7,6 +12,8 @@ import pytest
 from rig import Network, Router
 from rig.border import SERVER
 from rig.providers import Providers, connect
+
+TCP_RTO_MAX_MS = 44
 
 
 def change_address(border: Router) -> None:
@@ -26,7 +33,11 @@ def reboot(border: Router) -> None:
     border.run(*border.program, "--config", border.configure(), "--clean")
     change_address(border)
     border.start()
-    border.daemon.wait_for_output("started as")  # A slow start would use up the phone's early repeats.
+
+
+def running_time(border: Router) -> float:
+    """A clock in seconds, which stands still while a busy machine keeps the daemon waiting for a processor."""
+    return time.monotonic() - int(Path(f"/proc/{border.daemon.pid}/schedstat").read_text().split()[1]) / 1e9
 
 
 @pytest.mark.parametrize("borders", [1, 3])
@@ -41,12 +52,18 @@ def test_a_border_resets_a_connection_whose_translation_it_has_lost(
     near, far = connect(district.server, SERVER, phone)
     with near, far:
         district.server.run(f"ip route add blackhole {district.public_address(district.borders[0])}")
+        # A border resets a segment that it sees again after 2.2 s. If the pauses kept doubling, it would
+        # have to be ready for the one at 6.2 s. Linux can cap them since 6.15.
+        with contextlib.suppress(OSError):
+            near.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, 2500)
         fault(district.borders[0])
-        phone.wait_to_ping(SERVER)
-        near.settimeout(15)
+        deadline = running_time(district.borders[0]) + 15
         near.send(b"still there?")
+        while not select.select([near], [], [], 0.1)[0]:
+            assert running_time(district.borders[0]) < deadline
         with pytest.raises(ConnectionResetError):
             near.recv(1)
+        phone.wait_to_ping(SERVER)
 
 
 def test_an_uplink_that_loses_one_address_keeps_the_connections_of_another(net: Network) -> None:
