@@ -19,7 +19,7 @@ set(corpus ${PROJECT_BINARY_DIR}/corpus)
 add_test(NAME fuzz.seeds COMMAND fuzz_seeds ${corpus})
 set_tests_properties(fuzz.seeds PROPERTIES LABELS fuzz FIXTURES_SETUP corpus)
 
-foreach(name access history mesh neighbour_report records store update uplink_echo window)
+foreach(name access detour history mesh neighbour_report records store update uplink_echo window)
   add_executable(fuzz_${name} ${name}.cpp)
   target_link_libraries(fuzz_${name} PRIVATE fuzz_support)
   target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)

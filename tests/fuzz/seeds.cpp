@@ -56,6 +56,19 @@ Seeds access_seeds() {
   return seeds;
 }
 
+Seeds detour_seeds() {
+  Seeds seeds;
+  for (const uint8_t ethernet : {0, 2}) {
+    for (const uint8_t hop : {0, 1}) {
+      const Buffer rest = Writer().u32(0).u8(hop).zeros(40).take();
+      seeds.push_back(Writer().u8(ethernet).u8(0x4b).zeros(19).u32(0x9e180000).put(rest).take());
+      seeds.push_back(
+          Writer().u8(ethernet + 1).u8(0x60).zeros(5).u8(60).zeros(33).u32(0x11021e14).put(rest).take());
+    }
+  }
+  return seeds;
+}
+
 Seeds mesh_seeds() {
   Seeds seeds;
   for (const Mode mode : {Mode::anchored, Mode::plain, Mode::authenticated}) {
@@ -118,6 +131,7 @@ int main(int argc, char** argv) try {
   if (argc != 2) throw std::invalid_argument("usage: fuzz_seeds FOLDER");
   const std::filesystem::path folder = argv[1];
   save(folder / "access", access_seeds());
+  save(folder / "detour", detour_seeds());
   save(folder / "mesh", mesh_seeds());
   using std::operator""sv;
   constexpr auto kAnswers =
