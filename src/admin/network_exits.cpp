@@ -1,5 +1,7 @@
 #include "admin/network_exits.hpp"
 
+#include <set>
+
 #include "base/private_ranges.hpp"
 
 namespace tidemesh::admin {
@@ -9,27 +11,53 @@ using Entry = mesh::Borders::Entry;
 
 bool usable(const Entry& entry) { return entry.anchor && entry.upstream.best() != Upstream::down; }
 
-std::optional<ExitId> exit_for(const Prefix& network, const mesh::Borders& borders) {
-  const auto has_it = [&](const Entry& entry) {
-    return std::ranges::any_of(entry.networks, [&](const Prefix& each) { return each.contains(network); });
-  };
-  if (std::ranges::all_of(borders.all(), has_it)) return std::nullopt;
-  const auto rank = [&](const Entry& entry) {
-    return std::tuple(has_it(entry), borders.serves(entry.exit, network.v4), usable(entry), entry.preference);
-  };
-  const Entry& best = *std::ranges::max_element(borders.all(), {}, rank);
-  // The internet may lead to a public network too. A private one's border may only be restarting.
-  return usable(best) || is_private(network) ? std::optional(best.exit) : std::nullopt;
+std::vector<const Entry*> best_first(const mesh::Borders& borders, bool v4) {
+  std::vector<const Entry*> ranked;
+  for (const Entry& entry : borders.all()) ranked.push_back(&entry);
+  std::ranges::stable_sort(ranked, std::greater<>(), [&](const Entry* entry) {
+    return std::tuple(borders.serves(entry->exit, v4), usable(*entry), entry->preference);
+  });
+  return ranked;
+}
+
+struct Listing {
+  Prefix network;
+  size_t rank;  // of its border
+};
+
+// In order of address, a network comes just before those that lie within it.
+std::vector<Listing> listings_of(const std::vector<const Entry*>& ranked, bool v4) {
+  std::vector<Listing> listings;
+  for (size_t rank = 0; rank < ranked.size(); ++rank) {
+    for (const Prefix& network : ranked[rank]->networks) {
+      if (network.v4 == v4) listings.push_back({network, rank});
+    }
+  }
+  std::ranges::sort(listings, {},
+                    [](const Listing& each) { return std::tie(each.network.bytes, each.network.length); });
+  return listings;
+}
+
+void add_family(NetworkExits& exits, const mesh::Borders& borders, bool v4) {
+  const std::vector<const Entry*> ranked = best_first(borders, v4);
+  std::vector<Listing> enclosing;  // each border's widest that holds this network
+  std::set<size_t> holders;        // their ranks
+  for (const auto& [network, rank] : listings_of(ranked, v4)) {
+    for (; !enclosing.empty() && !enclosing.back().network.contains(network); enclosing.pop_back())
+      holders.erase(enclosing.back().rank);
+    if (holders.insert(rank).second) enclosing.push_back({network, rank});
+    const Entry& best = *ranked[*holders.begin()];
+    // The internet may lead to a public network too. A private one's border may only be restarting.
+    const bool steered = holders.size() < ranked.size() && (usable(best) || is_private(network));
+    exits[network] = steered ? std::optional(best.exit) : std::nullopt;
+  }
 }
 
 }  // namespace
 
 NetworkExits network_exits(const mesh::Borders& borders) {
   NetworkExits exits;
-  for (const Entry& entry : borders.all()) {
-    for (const Prefix& network : entry.networks) exits[network];
-  }
-  for (auto& [network, exit] : exits) exit = exit_for(network, borders);
+  for (const bool v4 : {true, false}) add_family(exits, borders, v4);
   return exits;
 }
 

@@ -118,15 +118,6 @@ const Vicinity::List* Vicinity::list_of(uint32_t hardware) const {
   return nullptr;
 }
 
-std::optional<uint32_t> Vicinity::peer(RouterId neighbour, LinkNumber link) const {
-  const auto list = lists_.find(neighbour);
-  if (list == lists_.end()) return std::nullopt;
-  for (const Link each : list->second.links) {
-    if (each.number == link) return uint32_t{each.peer};
-  }
-  return std::nullopt;
-}
-
 std::vector<Detour> Vicinity::ways_round(LinkNumber link, RouterId neighbour,
                                          const std::vector<Link>& first) const {
   const uint32_t avoided = neighbour.hardware();

@@ -32,8 +32,6 @@ class Vicinity {
 
   // The shortest way to that neighbour, and to each of its own, that begins with one of the `first` links.
   std::vector<Detour> ways_round(LinkNumber link, RouterId neighbour, const std::vector<Link>& first) const;
-  // The router at the other end of one of the neighbour's links.
-  std::optional<uint32_t> peer(RouterId neighbour, LinkNumber link) const;
 
  private:
   struct List {
