@@ -77,8 +77,13 @@ void Followers::on_message(mesh::NeighbourId neighbour, const Follow& wish) {
   if (!lost) return;
   for (const RouterId id : wish.new_routers) {
     const auto new_router = mesh_.find(id);
-    if (new_router && branches_.size() < kMaxBranches)
-      branches_[{*lost, *new_router, neighbour}] = context_.now + kBranchLife;
+    if (!new_router) continue;
+    const Branch branch{*lost, *new_router, neighbour};
+    if (branches_.size() < kMaxBranches || branches_.contains(branch)) {
+      branches_[branch] = context_.now + kBranchLife;
+    } else {
+      context_.count("follows_refused");
+    }
   }
   sweep_later();
   pass_on(wish);
