@@ -1,8 +1,8 @@
 #include "capacity/supply.hpp"
 
 #include <cmath>
-#include <queue>
-#include <tuple>
+
+#include "scenario/nearest_first.hpp"
 
 namespace tidemesh::lab {
 
@@ -26,23 +26,16 @@ Supply supply_of(const Scenario& scenario, const Truth& truth, Verb transfer) {
 }
 
 Supply shortest_paths_of(const Supply& supply) {
-  using Offer = std::tuple<double, RouterIndex, RouterIndex,
-                           double>;  // a path's cost, its end, and its last hop's start and rate
-  std::priority_queue<Offer, std::vector<Offer>, std::greater<>> offers;
+  NearestFirst<double, RouterIndex, double> search(supply.arcs.size());  // via a last hop's start and rate
   Supply paths{supply.provider_kbps, std::vector<std::vector<Supply::Arc>>(supply.arcs.size())};
   for (RouterIndex router = 0; router < supply.arcs.size(); ++router) {
-    if (supply.provider_kbps[router] > 0) offers.emplace(0, router, kNone, 0);
+    if (supply.provider_kbps[router] > 0) search.offer(0, router, kNone, 0);
   }
-  std::vector<bool> reached(supply.arcs.size());
-  while (!offers.empty()) {
-    const auto [cost, router, from, kbps] = offers.top();
-    offers.pop();
-    if (reached[router]) continue;
-    reached[router] = true;
+  while (const auto way = search.next()) {
+    const auto [cost, router, from, kbps] = *way;
     if (from != kNone) paths.arcs[from].push_back({router, kbps});
-    for (const Supply::Arc& arc : supply.arcs[router]) {
-      if (!reached[arc.to]) offers.emplace(cost + arc.cost, arc.to, router, arc.kbps);
-    }
+    for (const Supply::Arc& arc : supply.arcs[router])
+      search.offer(cost + arc.cost, arc.to, router, arc.kbps);
   }
   return paths;
 }

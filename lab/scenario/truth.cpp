@@ -1,8 +1,9 @@
 #include "scenario/truth.hpp"
 
 #include <algorithm>
-#include <queue>
 #include <utility>
+
+#include "scenario/nearest_first.hpp"
 
 namespace tidemesh::lab {
 
@@ -165,21 +166,16 @@ RouterIndex Truth::nearest_uplink(RouterIndex router) const {
 
 std::optional<Duration> Truth::least_delay(RouterIndex from, RouterIndex to) const {
   if (!together(from, to)) return std::nullopt;
-  using Visit = std::pair<Duration, RouterIndex>;
-  std::priority_queue<Visit, std::vector<Visit>, std::greater<>> frontier;
-  frontier.emplace(0s, from);
-  while (frontier.top().second != to) {
-    const auto [delay, here] = frontier.top();
-    frontier.pop();
-    if (std::exchange(distance_[here], 0) == 0) continue;
-    queue_.push_back(here);
+  NearestFirst<Duration> search(edges_.size());
+  search.offer(0s, from);
+  while (const auto way = search.next()) {
+    const auto [delay, here] = *way;
+    if (here == to) return delay;
     for (const Edge& edge : edges_[here]) {
-      if (usable_[edge.link] && distance_[edge.to] != 0)
-        frontier.emplace(delay + links_[edge.link].delay, edge.to);
+      if (usable_[edge.link]) search.offer(delay + links_[edge.link].delay, edge.to);
     }
   }
-  forget_spread();
-  return frontier.top().first;
+  return std::nullopt;
 }
 
 }  // namespace tidemesh::lab

@@ -1,7 +1,8 @@
 #include "world/ways.hpp"
 
 #include <algorithm>
-#include <set>
+
+#include "scenario/nearest_first.hpp"
 
 namespace tidemesh::lab {
 
@@ -13,20 +14,20 @@ Way reversed(Way way) {
 
 Ways::Ways(const Truth& truth, size_t routers, std::span<const RouterIndex> sources, double most_attempts)
     : visits_(routers) {
-  std::set<std::pair<double, RouterIndex>> frontier;
-  for (const RouterIndex source : sources) frontier.emplace(visits_[source].attempts = 0, source);
-  while (!frontier.empty()) {
-    const auto [so_far, here] = frontier.extract(frontier.begin()).value();
+  NearestFirst<double, size_t> search(routers);
+  std::vector<Visit> offered{Visit{}};
+  for (const RouterIndex source : sources) search.offer(0, source, 0);
+  while (const auto way = search.next()) {
+    const auto [so_far, here, visit] = *way;
+    visits_[here] = offered[visit];
     reached_.push_back(here);
     for (const Truth::Edge& edge : truth.edges(here)) {
       if (!truth.usable(edge.link)) continue;
       const LinkSpec& link = truth.link(edge.link);
       const double attempts = so_far + 1 / ((1 - link.loss[0]) * (1 - link.loss[1]));
-      Visit& visit = visits_[edge.to];
-      if (attempts >= std::min(visit.attempts, most_attempts)) continue;
-      frontier.erase({visit.attempts, edge.to});
-      visit = {attempts, here, {edge.link, link.ends[0] == here ? 0U : 1U}};
-      frontier.emplace(attempts, edge.to);
+      if (attempts >= most_attempts) continue;
+      search.offer(attempts, edge.to, offered.size());
+      offered.push_back({here, {edge.link, link.ends[0] == here ? 0U : 1U}});
     }
   }
 }

@@ -31,7 +31,6 @@ class Ways {
 
  private:
   struct Visit {
-    double attempts = HUGE_VAL;
     RouterIndex from = kNone;
     Hop hop{};
   };
