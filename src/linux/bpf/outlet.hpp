@@ -28,8 +28,8 @@ inline constexpr __u64 kHalving = 1 << 25;
 inline constexpr __u64 kLongQueue = 400'000'000;
 inline constexpr __u64 kLongestQueue = 1'000'000'000;
 inline constexpr __u64 kLongestSparseWait = 150'000'000;
-// TCP's shortest timeout.
-inline constexpr __u64 kPause = 200'000'000;
+// TCP's shortest timeout, less the tick by which Share::quiet may read short.
+inline constexpr __u64 kPause = 200'000'000 - (1 << Share::kTickShift);
 // After so long without, a phone gets a packet through even if it is ahead.
 inline constexpr __u64 kHunger = 2'500'000'000;
 // In 1,024ths. A flow that needs more marks than this is not heeding them, so its packets are dropped.
