@@ -61,7 +61,7 @@ struct RoamGap {
   RouterIndex from = 0;
   RouterIndex to = 0;
   bool hard = false;
-  RoamDamage damage;  // unless it is hard
+  std::optional<RoamDamage> damage;  // unless it is hard, or its series is sparse
 };
 
 // Two phones held one address.

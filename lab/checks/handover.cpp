@@ -98,6 +98,7 @@ void measure_handovers(Inquiry& inquiry) {
     verdict.roams.push_back(roam);
     if (roam.hard) continue;
     verdict.handover_floor.add(2 * truth.least_delay(roam.from, roam.to).value_or(0s));
+    if (series->sparse) continue;
     const RoamDamage damage = roam_damage(series->probes, *std::prev(stay), *stay);
     verdict.roams.back().damage = damage;
     lost.push_back(damage.lost);

@@ -78,9 +78,9 @@ Json samples_of(const Verdict& verdict) {
   add("catch_up_ms", verdict.catch_up);
   add("loop_ms", verdict.loop);
   for (const RoamGap& roam : verdict.roams) {
-    if (roam.hard) continue;
-    all["roam_lost"].push_back(roam.damage.lost);
-    all["roam_doubled"].push_back(roam.damage.doubled);
+    if (!roam.damage) continue;
+    all["roam_lost"].push_back(roam.damage->lost);
+    all["roam_doubled"].push_back(roam.damage->doubled);
   }
   return all;
 }

@@ -109,6 +109,7 @@ void Prober::start_handover(const Plan::Handover& handover) {
   Duration lead = by_uplink ? kLeadFromUplink : kLeadFromAfar;
   if (spares_air(step)) lead = std::min(lead, kCloseInterval + kLeadPerHop * handover.hops);
   if (plan_.scenario.channel_kbps) lead = std::min(lead, kLeadFromUplink + kLeadPerHop * handover.hops);
+  task.series.sparse = spares_air(step);
   task.place = handover.place;
   task.next = std::max(now(), roam - lead) + phone_.random().between(0ms, kCloseInterval);
   if (through_nat(task)) open_connection();
@@ -179,9 +180,7 @@ void Prober::on_arrived(ProbeId probe, RouterIndex uplink) {
   if (task->series.stream() && (task->series.kind != Kind::reroute || now() < task->since)) return;
   if (task->series.kind == Kind::handover) {
     on_handover_probe(*task, probe.number);
-    // On full air, waiting for every slow roam to have a steady second would keep it full.
-    const bool overdue = spares_air(task->series.step) && now() - task->since > kPromise + kSteady;
-    if (now() - task->steady_since < kSteady && !overdue) return;
+    if (now() - task->steady_since < kSteady) return;
   }
   tasks_.erase(task);
 }
@@ -307,9 +306,7 @@ bool Prober::spares_air(uint32_t roam) const { return plan_.scenario.channel_kbp
 Duration Prober::interval(const Task& task) const {
   const Series& series = task.series;
   if (series.kind == Kind::flow) return from_seconds(1 / plan_.scenario.steps[series.step].pps);
-  // With no fault it has no reroute to time, and five a second still show every outage that breaks the
-  // promise.
-  if (series.kind == Kind::background) return plan_.scenario.channel_kbps && !plan_.faults ? 200ms : 50ms;
+  if (series.kind == Kind::background) return 50ms;
   if (series.kind == Kind::restart) return kCloseInterval;
   Duration waited = now() - task.since;
   if (series.kind == Kind::reroute && waited < kPromise) return kCloseInterval;

@@ -91,6 +91,7 @@ struct Series {
   uint32_t step = kNone;    // the roam, join or flow, if there is one
   PhoneIndex peer = kNone;  // if the end is a phone
   std::vector<Probe> probes;
+  bool sparse = false;  // a roam on shared air, with too few probes to count those that it loses
 
   // It goes on whether or not its probes arrive, and wherever its phone goes.
   bool stream() const { return kind >= Kind::flow; }
