@@ -13,10 +13,13 @@ All runs are in the simulator. "Before" is 27c2bcd5.
 |---|---|---|---|
 | Before | 435; never | 529; never | 1,329; never |
 | A budget for each link and each router's air. Beyond it, a short lead, and 140 ms between probes that arrive. | 0; 1,160 ms | 362; never | 1,043; never |
-| **That, with three more savings** | 0; 27 ms | 0; 41 ms | 0; 110 ms |
+| That, with three more savings | 0; 27 ms | 0; 41 ms | 0; 110 ms |
+| **The budget alone again,** with the daemon of bbabffc5 | 52; 5,400 ms | 854; never | 1,247; never |
 
-The three were not timed apart. Background series go at 5 a second when there is no fault to time. The second half of the sample is drawn outside the busiest 30 s while there are roams there. A roam that is 3 s overdue
-ends at its next arrival: before, it was probed until it had a steady second, which full air never gave, so the overload fed itself.
+**The three savings were taken back,** since each made the lab [see less](replaced-cases.md). So this run breaks again, under the load of its probes.
+
+The three were not timed apart. Background series went at 5 a second when there was no fault to time. The second half of the sample was drawn outside the busiest 30 s. A roam that was 3 s overdue
+ended at its next arrival. Otherwise it is probed until it has a steady second, which full air never gives, so the overload feeds itself.
 
 We had guessed that the budget would be enough. It cannot be, since it only withholds extra probes. On seed 306 a mean probe from an uplink takes 755 µs of the busiest router's air, so 1,300 a second fill it, and the least
 probing of 2,000 roams comes to about half of that. Its 110 ms is probably still partly the lab's doing.
@@ -27,7 +30,7 @@ probing of 2,000 roams comes to about half of that. Its 110 ms is probably still
 | Slow the probes when queues grow, during the run | Not built. A worse router would get an easier test. A plan made from the scenario is the same for every router. |
 | A fixed 180 ms between probes | Not built. One loss by chance would read as a silence of 360 ms. |
 
-`ferry-on-a-full-channel` has 30 routers on 1.7 Mbit/s, and still breaks on two of three seeds, where control alone takes over 70% of the busiest air. At 2.5 and 3.5 Mbit/s all three seeds now hold; one broke before.
+`ferry-on-a-full-channel` has 30 routers on 1.7 Mbit/s. With the savings it still broke on two of three seeds, where control alone took over 70% of the busiest air. At 2.5 and 3.5 Mbit/s all three seeds held; one broke before.
 
 ## Reroutes
 

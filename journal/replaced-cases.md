@@ -161,32 +161,33 @@ The test now removes the queue after it sends. A second reader (a model) found t
 ## Tests and checks that changed from 27c2bcd5 to bc806338
 
 Another reader (a model), who wrote none of them, read the diffs. It ran only the two scenarios whose seeds are counted here. The limits for void runs did not change.
+What follows **Since** was added by the author of the later change.
 
 | What went or changed | Verdict |
 |---|---|
-| `named-address-just-after-a-merge` runs only in the simulator | **Looser.** The old test was right: it caught a slower start than 0.4.0's, which the simulator does not charge for. The new expected failure has no merge, and slows its router 80 times, for 40, so it would still fail at 0.4.0's speed. |
+| `named-address-just-after-a-merge` runs only in the simulator | **Looser.** The old test was right: it caught a slower start than 0.4.0's, which the simulator does not charge for. The new expected failure has no merge, and slows its router 80 times, for 40, so it would still fail at 0.4.0's speed. **Since:** still looser. On a full machine it broke at 40, 30 and 20, and held at 15, twice each. So 40 is too near the edge for an idle machine that is twice as fast, and none was at hand. |
 | `ferry-on-a-full-channel` tries five seeds | **Looser:** any one of five is enough, for a fixed one. Its probes are lighter too, so seed 1's holding shows nothing about the router. |
-| `FairDrop`: a phone that pauses is spared | **Looser.** The rule by flow is withdrawn. But the pause is 800 ms, for 200, and the first 5 s are excused. The rule promises 200 ms and the queue's wait. |
+| `FairDrop`: a phone that pauses is spared | **Looser.** The rule by flow is withdrawn. But the pause is 800 ms, for 200, and the first 5 s are excused. The rule promises 200 ms and the queue's wait. **Since:** it has that pause, and excuses nothing. It then lost 32 packets of 184: the pause was read in ticks of 17 ms, and could read short. That is fixed. One loss was left, by the rule for a phone that is far ahead, so the phone now ends its burst at its first loss. That loses 14 of 183 without the fix. |
 | `replay-takes-the-short-way` has 8 downloads, for 4 | Withdrawn: four no longer move a route, and the old file fails on 20 seeds of 20. As strict: it must still meet its subject, and holds on all 20. |
-| `silent-call-crosses-a-split` | As strict: it breaks the same check on 20 seeds of 20. The old one was not wrong, and holds on all 20. It was not kept as a passing scenario. |
+| `silent-call-crosses-a-split` | As strict: it breaks the same check on 20 seeds of 20. The old one was not wrong, and holds on all 20. It was not kept as a passing scenario. **Since:** it is `phone-crosses-a-split-just-before-it-heals`. |
 | `connection_kept` excuses a clone's reset | The old one was wrong by the stated allowance, which its other rules already made. As everywhere, the excuse outlasts the clone's stay. |
-| A border that has lost its translations: the old address gets no answer, and the test waits for the daemon to start | Stricter about who sends the reset. The 15 s no longer include the start, so nothing tests a phone that sends during it. |
+| A border that has lost its translations: the old address gets no answer, and the test waits for the daemon to start | Stricter about who sends the reset. The 15 s no longer include the start, so nothing tests a phone that sends during it. **Since:** the phone sends during the start, and the 15 s include it, but for the time in which the daemon waits for a processor. The phone's pauses stop doubling at 2.5 s. Capped at 1 s, it is never reset, and times out. |
 | The search for loops in tables takes a detour for one hop, which is always passable | As strict. Probes still show a loop inside one. |
 | Six scenarios, two tests of dying links, and a network behind one border lost their marks | Stricter. The last now waits for a ping, also in the case that passed before. |
 | Five tests of the portal and exits wait for news to spread | The old ones were wrong to expect it at once. Only the usual timeout bounds it. |
 | Shares by phone; a refusal after 30 s; a held router does not listen; a lamppost's MTU error; a flapping link's cost; grouped entries; hostapd's commands; the table's reader; `quick-reroute`; alerts on rates; 255 tunnels run alone | As strict or stricter. |
 | 2,050 sampled roams; a budget by link; the summary's targets; longer notice between districts | As strict or stricter. |
 | Series across each fault, from 100 routers | More is judged, but **the run is easier:** they make routers notice failures sooner. `--reroute-probes 0` gives the old run. |
-| On a shared channel, a light series ends at its next arrival after 3.05 s | **Looser:** a phone that is reached once and lost again is left to the stay series. |
-| On a shared channel, only half of the sample comes from the busiest 30 s | **Looser:** percentiles cannot be compared with older runs. |
-| On a shared channel, series start later and pause for 140 ms, and background series send 5 a second | A silence can only read longer. **Looser** otherwise: `roam_lost` has fewer probes to lose, and an outage takes longer to lose its five. |
+| On a shared channel, a light series ends at its next arrival after 3.05 s | **Looser:** a phone that is reached once and lost again is left to the stay series. **Since:** undone. |
+| On a shared channel, only half of the sample comes from the busiest 30 s | **Looser:** percentiles cannot be compared with older runs. **Since:** undone. |
+| On a shared channel, series start later and pause for 140 ms, and background series send 5 a second | A silence can only read longer. **Looser** otherwise: `roam_lost` has fewer probes to lose, and an outage takes longer to lose its five. **Since:** background series send 20 again, and those roams are left out of `roam_lost` and `roam_doubled`. |
 
 Four rows were added to the [limits](../docs/promises.md#limits), which claim that no router could do better.
 
 | Limit | Verdict |
 |---|---|
-| A call returns to a stopped daemon | **A choice.** The kernel could hold an unknown flow, as it does for a phone that seems away. That costs only time, and a paused router owes no new flow its 2 s. |
-| A quiet call leaves a dead router while its border is paused | **True only of this design.** The paused kernel knows the flow, and a copy at a neighbour would too. |
-| The same, with a rival on the same port | **A bug,** with no test. A MAC address in the wrapping would end it. |
+| A call returns to a stopped daemon | **A choice.** The kernel could hold an unknown flow, as it does for a phone that seems away. That costs only time, and a paused router owes no new flow its 2 s. **Since:** a known issue. |
+| A quiet call leaves a dead router while its border is paused | **True only of this design.** The paused kernel knows the flow, and a copy at a neighbour would too. **Since:** marked as a limit of this design. |
+| The same, with a rival on the same port | **A bug,** with no test. A MAC address in the wrapping would end it. **Since:** a known issue, `quiet-call-gets-its-rivals-exit`. |
 | A hang of over 40 s after a walk into another fragment | A limit. A visit to the border's side looks the same, and must start the 30 s again. |
-| A TCP connection is ended early after an unseen visit | A limit only for a router that does not look. One that asked a waiting phone by ARP each second would see it go, and could wait afresh. |
+| A TCP connection is ended early after an unseen visit | A limit only for a router that does not look. One that asked a waiting phone by ARP each second would see it go, and could wait afresh. **Since:** marked as a limit of this design. |
