@@ -52,9 +52,9 @@ class Shares {
 // bytes, stands for the heads of them all.
 struct Turns {
   __u64 head;
-  __u64 given;  // the share of a phone that always wanted more
-  __u64 tail;   // the farthest of the ends
+  __u64 tail;  // the farthest of the ends
   __u64 ends[kBulkQueues];
+  __u32 given;  // the share of a phone that always wanted more; it wraps
 
   struct Survey {
     __u64 busy;  // queues

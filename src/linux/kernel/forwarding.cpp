@@ -109,7 +109,7 @@ Traffic KernelForwarding::traffic(const NextHop& to) {
   bpf::Outlet& outlet = parts_.next_hops.outlet(to);
   return {std::atomic_ref(outlet.passed).load(), std::atomic_ref(outlet.queued).load(),
           std::atomic_ref(outlet.dropped).load(), std::atomic_ref(outlet.waited).load(),
-          static_cast<uint32_t>(std::atomic_ref(outlet.turns.given).load())};
+          std::atomic_ref(outlet.turns.given).load()};
 }
 
 void KernelForwarding::shape(const NextHop& to) {
