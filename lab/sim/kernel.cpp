@@ -169,8 +169,7 @@ void Kernel::pace(const NextHop& to, uint32_t ns_per_byte) {
 
 Traffic Kernel::traffic(const NextHop& to) {
   const bpf::Outlet& outlet = outlets_[radio_mac(router_of(to.address))];
-  return {outlet.passed, outlet.queued, outlet.dropped, outlet.waited,
-          outlet.turns.given};
+  return {outlet.passed, outlet.queued, outlet.dropped, outlet.waited, outlet.turns.given};
 }
 
 bpf::Fate Kernel::classify(Time now, Mac neighbour, const Packet& packet, size_t bytes) {
