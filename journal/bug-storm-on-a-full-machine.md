@@ -1,6 +1,6 @@
 # A storm on a full machine cuts phones off for longer than under 0.3.0
 
-**Found by** running `storm` on 1,200 real processes, in turns with 0.3.0, on seeds 3401 to 3403. **Open.** Two causes are shown on fewer routers, but neither at full size.
+**Found by** running `storm` on 1,200 real processes, in turns with 0.3.0, on seeds 3401 to 3403. **Open.** Two causes are shown on fewer routers, and [a third at full size](#with-nat).
 
 **How it showed.** At 212d427 `roam_reached` broke 101, 130 and 97 times. The earliest of each run began 25 to 27 s in, and the longest of those lasted 5 s. 0.3.0 broke nothing. An earlier run of 0.4.0, on seed 3101, broke nothing either.
 
@@ -63,3 +63,15 @@ Of 22,084 series toward the internet after a roam, 1,358 took over 1.7 s. Of as 
 
 So the pace dropped most of them. Phones that wait for their flows' exits try again and again, and then all reach the same few links. Those routers had also cut their pace, one of them 16 times.
 The first suspects, the routing lock and `kernel_no_route`, explain few of the losses.
+
+**The pace was far below what the links could carry.** A trial at d5eb4384 kept `share` in `Pacer::apply` at or above `0.85 - min(control, 0.4)`. Each row is one void run, on a machine of its own:
+
+| Pace | `roam_reached` broken | `kernel_over_pace` | Every roam: p99, worst, ms | A daemon's longest wait, ms |
+|---|---|---|---|---|
+| As it is | 1,404 | 25,920 | 1,034, 2,430 | 957 |
+| With that floor | 100 | 5,791 | 305, 3,765 | 954 |
+
+With the floor, the links' own queues dropped only 110 frames. It is no fix, since a link that really is slow needs the cuts.
+
+**The likely cause is that a late daemon takes its own delay for a queue.** `Pacer::look` stamps an echo with the core's time, which is older than the moment at which it leaves.
+In the trial, 827 of 44,594 echoes showed a wait of over 20 ms, and 402 were already 20 ms old before they were even queued. A fix would date an echo as it leaves, as the neighbour's kernel dates its arrival. It is not built, and the last 100 breaks are not traced.
