@@ -244,6 +244,7 @@ Time Daemon::poll() {
   if (keys_.poll(now, admin.records, admin.replicator.copying()))
     router_->reconfigure(os::now(), keys_.settings());
   due = std::min(due, router_->poll(os::now()));
+  router_->on_sent(os::now());
   updater_->start_job();
   garden_->poll();
   kernel_.netlink.flush();

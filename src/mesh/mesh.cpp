@@ -391,6 +391,8 @@ size_t Mesh::reachable() const { return parts_->routes.reachable(); }
 
 std::vector<Anchor> Mesh::nearest(size_t count) const { return parts_->routes.nearest(count); }
 
+void Mesh::on_sent(Time left) { parts_->pacer.on_sent(left); }
+
 const LoadMeter& Mesh::meter(NeighbourId neighbour) const { return parts_->pacer.meter(neighbour); }
 
 std::vector<RouteView> Mesh::routes() const { return parts_->routes.views(); }

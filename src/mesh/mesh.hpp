@@ -156,6 +156,7 @@ class Mesh {
   RoundTrip round_trip(NeighbourId neighbour) const;
   // Of phones' packets to a neighbour that is up.
   const LoadMeter& meter(NeighbourId neighbour) const;
+  void on_sent(Time left);  // see Router::on_sent()
 
  private:
   class Parts;

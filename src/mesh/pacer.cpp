@@ -1,5 +1,6 @@
 #include "mesh/pacer.hpp"
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
 
@@ -11,6 +12,7 @@ constexpr Duration kInterval = 50ms;
 // A link with less to carry is timed only now and then, to know its delay with no queue.
 constexpr Duration kQuietInterval = 250ms;
 constexpr uint32_t kBytesPerEcho = 4000;
+constexpr size_t kMostUnanswered = 64;
 // With less than this share going to phones there is no pace to find, and echoes would only fill the air.
 constexpr double kIdle = 0.001;
 // Two crystals differ by less than one part in this many.
@@ -88,8 +90,8 @@ double Pacer::bytes_per_second(NeighbourId neighbour) const {
 void Pacer::apply(NeighbourId neighbour, Pace& pace) {
   double share = std::max(pace.capacity - pace.control, pace.capacity / 4);
   // A queue that overflows drops the echoes too. But silence after a short wait is only a late daemon.
-  if (pace.wait > kFullQueue && pace.unanswered > 3)
-    share = std::max(std::ldexp(share, 3 - pace.unanswered), kLeast);
+  if (pace.wait > kFullQueue && pace.unanswered.size() > 3)
+    share = std::max(std::ldexp(share, 3 - static_cast<int>(pace.unanswered.size())), kLeast);
   const double wanted = std::max(1e9 / (share * bytes_per_second(neighbour)), 1.0);
   const double step = pace.limited_at > context_.now - kQuietInterval ? kFineStep : kCoarseStep;
   if (std::abs(wanted - pace.ns_per_byte) < step * wanted) return;
@@ -140,7 +142,7 @@ void Pacer::look(NeighbourId neighbour, Pace& pace) {
   apply(neighbour, pace);
 
   const bool busy =
-      loaded || traffic.dropped != before.dropped || (pace.unanswered > 0 && pace.phones > kIdle);
+      loaded || traffic.dropped != before.dropped || (!pace.unanswered.empty() && pace.phones > kIdle);
   busy_ = busy_ || busy;
   pace.unechoed += passed;
   const bool enough = pace.unechoed >= kBytesPerEcho || (!pace.base_delay && pace.unechoed > 0);
@@ -148,8 +150,15 @@ void Pacer::look(NeighbourId neighbour, Pace& pace) {
   if (pace.unechoed > 0) speaker_.on_carried(neighbour);
   pace.echoed_at = now;
   pace.unechoed = 0;
-  ++pace.unanswered;
+  if (pace.unanswered.size() == kMostUnanswered) pace.unanswered.erase(pace.unanswered.begin());
+  pace.unanswered.push_back({now, std::nullopt});
   links_.send(neighbour, encode(Echo{stamp_of(now)}));
+}
+
+void Pacer::on_sent(Time left) {
+  for (auto& [neighbour, pace] : paces_) {
+    if (!pace.unanswered.empty() && !pace.unanswered.back().left) pace.unanswered.back().left = left;
+  }
 }
 
 void Pacer::on_echo(NeighbourId neighbour, const Echo& echo) {
@@ -159,12 +168,20 @@ void Pacer::on_echo(NeighbourId neighbour, const Echo& echo) {
 void Pacer::on_echoed(NeighbourId neighbour, const Echoed& echoed) {
   const Time sent = context_.now - 1us * (stamp_of(context_.now) - echoed.sent);
   Pace& pace = paces_.at(neighbour);
-  const int later = std::max<int64_t>((pace.echoed_at - sent) / interval(pace), 0);
-  const Duration wait = wait_of(pace, echoed);
+  Duration wait = wait_of(pace, echoed);
+  Duration held = 0s;
+  bool lost = false;
+  if (const auto echo = std::ranges::find(pace.unanswered, sent, &SentEcho::stamped);
+      echo != pace.unanswered.end()) {
+    held = echo->left.value_or(sent) - sent;
+    lost = echo != pace.unanswered.begin();
+    pace.unanswered.erase(pace.unanswered.begin(), echo + 1);
+  }
   // A queue that drops echoes is full. If there was one already when the link was first timed, most of it
   // shows only in the round trip.
-  const int lost = std::exchange(pace.unanswered, later) - later - 1;
-  const bool overflows = lost > 0 && context_.now - sent - wait - kFullQueue > pace.least_trip;
+  const bool overflows = lost && context_.arrived - sent - wait - kFullQueue > pace.least_trip;
+  // The daemon's own delay is no queue. It may have come after the echo left, so it shows no spare room.
+  if (wait > kTarget) wait = std::max(wait - held, kTarget);
   if (overflows) pace.wait = kFullQueue + kTarget;
   adjust(pace, sent, overflows ? std::max(wait, pace.wait) : wait);
   apply(neighbour, pace);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "mesh/links.hpp"
 #include "mesh/load_meter.hpp"
 #include "mesh/messages.hpp"
@@ -24,11 +26,18 @@ class Pacer {
   void on_echo(NeighbourId neighbour, const Echo& echo);
   void on_echoed(NeighbourId neighbour, const Echoed& echoed);
   Time poll();
+  // What the last poll sent had left by then.
+  void on_sent(Time left);
   // What to add to the cost of a link that phones overload, so that routes with another way leave it.
   uint16_t toll(NeighbourId neighbour) const;
   const LoadMeter& meter(NeighbourId neighbour) const { return paces_.at(neighbour).meter; }
 
  private:
+  struct SentEcho {
+    Time stamped;
+    std::optional<Time> left;
+  };
+
   struct Pace {
     RouterId id;
     NextHop hop;
@@ -49,10 +58,10 @@ class Pacer {
     Time limited_at;  // when packets last had to wait for the pace
     Time cut_at;
     Time echoed_at;
-    uint32_t unechoed = 0;  // bytes
-    int unanswered = 0;
-    int prompt_echoes = 0;  // in a row
-    Duration wait{};        // of the last echo
+    uint32_t unechoed = 0;             // bytes
+    std::vector<SentEcho> unanswered;  // the latest kMostUnanswered, oldest first
+    int prompt_echoes = 0;             // in a row
+    Duration wait{};                   // of the last echo
     // The one-way delay with no queue, plus the difference between the two clocks.
     std::optional<uint32_t> base_delay;
     Time answered_at;

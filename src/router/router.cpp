@@ -96,6 +96,8 @@ bool Router::save_all(Time now) {
 
 Time Router::poll(Time now) { return parts_->at(now).poll(); }
 
+void Router::on_sent(Time left) { parts_->mesh.on_sent(left); }
+
 Duration Router::routine_wait() const { return parts_->speaker.routine_wait(); }
 
 admin::Admin& Router::admin(Time now) { return parts_->at(now).admin; }

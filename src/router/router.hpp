@@ -65,6 +65,8 @@ class Router {
   Time poll(Time now);
   // How long after that routine packets must be read.
   Duration routine_wait() const;
+  // What the last poll sent had left by then. A shell in which polls take no time need not say.
+  void on_sent(Time left);
 
   // For an operator's questions and orders, which are inputs like the others.
   admin::Admin& admin(Time now);

@@ -45,6 +45,7 @@ class Pacer : public testing::Test {
       if (news_steps > 0 && t % 10ms == 0us) net[0].step(news_steps);
       total_queue += std::max(0us, wire.free_at - net.now());
       net.run(kStep);
+      if (stall > 0s) net[0].mesh.on_sent(net.now() + stall);
     }
     mean_queue = total_queue / (length / kStep);
     used = (wire.bytes - before) / (wire.kbps * 125.0) / (length / 1.0s);
@@ -97,6 +98,7 @@ class Pacer : public testing::Test {
   lab::Shaper shaper;
   std::vector<Flow> flows;
   uint32_t news_steps = 0;  // of router 0's counter, every 10 ms
+  Duration stall{};         // by which router 0 says that its polls end late
   Duration mean_queue{};
   double used = 0;
 };
@@ -111,6 +113,17 @@ TEST_F(Pacer, ACallAndTheLinkOutlastAFlood) {
   EXPECT_LT(mean_queue, 30ms);
   EXPECT_GT(used, 0.85 * 0.95);  // the least pace short of a full queue
   EXPECT_EQ(net.counted("mesh.sessions"), 2U);
+}
+
+TEST_F(Pacer, ADaemonThatSendsLateDoesNotCutThePaceOfASoundLink) {
+  connect({});
+  flows = {flood(3000)};
+  offer(5s);
+  stall = 80ms;
+  net.wire(0, 1).delay += stall;
+  offer(3s);
+  EXPECT_EQ(net.counted("mesh.pace_cuts"), 0U);
+  EXPECT_GT(used, 0.85);
 }
 
 TEST_F(Pacer, TheMeterAgreesWithWhatAFloodMetAndForgetsItInTenSeconds) {
