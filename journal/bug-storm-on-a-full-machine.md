@@ -74,4 +74,7 @@ The first suspects, the routing lock and `kernel_no_route`, explain few of the l
 With the floor, the links' own queues dropped only 110 frames. It is no fix, since a link that really is slow needs the cuts.
 
 **The likely cause is that a late daemon takes its own delay for a queue.** `Pacer::look` stamps an echo with the core's time, which is older than the moment at which it leaves.
-In the trial, 827 of 44,594 echoes showed a wait of over 20 ms, and 402 were already 20 ms old before they were even queued. A fix would date an echo as it leaves, as the neighbour's kernel dates its arrival. It is not built, and the last 100 breaks are not traced.
+In the trial, 827 of 44,594 echoes showed a wait of over 20 ms, and 402 were already 20 ms old before they were even queued. The last 100 breaks are not traced.
+
+**Since then** the daemon tells the pacer when each poll's packets had left, and that part of an echo's wait does not count. In a unit test, a sender that is 80 ms late used to cut a sound link's pace three times, and use 32% of it. Now it makes no cut.
+Lost echoes were also reckoned from the time between stamps, so a daemon that skipped a look seemed to have lost one. They are now counted.

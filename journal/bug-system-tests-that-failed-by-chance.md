@@ -55,3 +55,10 @@ For 200 seeds of each of the six mixes, both compilers print what GCC printed be
 
 `ack_before_saving` shows only if an ACK leaves in the few milliseconds before a power cut. `power-cut` has a join every 20 ms, and caught it on 12 seeds of 20, so a change of the wire lost it.
 `power-cut-among-acks` has one every millisecond. It catches the break on all 20, and holds on all 20 without it. `power-cut` stays as it was.
+
+## A full pool after a power cut
+
+The audit once found a phone unserved for 7 s after a blackout, with four addresses that it took for free. Their leases had ended at 133.6 s, the power went at 139.2, and they were granted again at 153.3.
+One router had last written its file at 133.2, for an ACK. A file's clock resumes from its last entry, so at 142.9 it brought them back with 10.4 s to run, as the manual says.
+
+The audit had stopped a rest's clock at the cut, which no disk knows of. It now stops it at the oldest of the routers' last ACKs.

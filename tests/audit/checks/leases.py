@@ -17,6 +17,7 @@ DECLINED_S = 600
 SERVED_S = 6  # of the router's healthy time
 PROMISED_S = 10  # the manual's limit, which holds where routers are slow or starting
 REST_S = 10  # before an ended lease's address is used again
+CLOCK_WRITTEN_S = 60  # by an idle router
 OFFERS = 3  # addresses that may be set aside, which no table shows
 ROOMY = 5  # addresses for each row of a table
 SIDE = 6  # routers, whose share of a roomy pool is ample
@@ -328,6 +329,12 @@ def check_service(case: Inquiry) -> None:
                          f"phone {phone} ({last.address}) asked router {last.router} until t={last.t:.2f}")
 
 
+def oldest_clock(record: Record, routers: frozenset[int], t: float) -> float:
+    """A disk's clock resumes from its last write. Each ACK is one, and there is one every minute."""
+    written = {sight.router: sight.t for sight in record.sights if sight.saw == "ack" and sight.t <= t}
+    return max(t - CLOCK_WRITTEN_S, min((written[each] for each in routers & written.keys()), default=t))
+
+
 def rest_began(record: Record, routers: frozenset[int], t: float) -> float:
     """For an address whose rest ends at that time. A rest stands still while all those routers are off."""
     off: dict[int, float] = {}
@@ -337,7 +344,7 @@ def rest_began(record: Record, routers: frozenset[int], t: float) -> float:
             off[fault.router] = fault.t
         elif fault.what == "start":
             if off.keys() == routers:
-                outages.append((min(max(off.values()), t), min(fault.t, t)))
+                outages.append((min(oldest_clock(record, routers, max(off.values())), t), min(fault.t, t)))
             off.pop(fault.router, None)
     began = t - REST_S
     for start, end in reversed(outages):
