@@ -400,7 +400,12 @@ Time Exits::place_unsure(Guest& guest, std::vector<Flow>& flows) {
     if (find(flows, fingerprint) != nullptr) continue;
     Flow flow{fingerprint};
     const bool binds = outlook_.wraps() && outlook_.binds(flow.v4());
-    if (!guest.complete && outlook_.wraps() && (binds || guest.reminders == 1)) continue;
+    if (!guest.complete && binds) continue;
+    // A flow that can change its exit waits only until the old router's word is overdue.
+    if (!guest.complete && outlook_.wraps() && guest.reminders == 1 && now < guest.remind_at) {
+      due = std::min(due, guest.remind_at);
+      continue;
+    }
     const bool like_a_call = record.first < guest.arrived + kCallResumes && record.longest_pause < kCallPause;
     const bool lone = is_lone(fingerprint, record);
     if (binds && (flow.tcp() || (like_a_call && may_have_unknown_flows(guest)))) {
