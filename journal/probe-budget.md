@@ -53,3 +53,31 @@ For the same reason districts of under 100 routers, which is where tests and the
     sed -i '/^nat /d; /^inbound_from /d' "$2" && exec "$0-0.4.0" "$@"
 
 A returning link gets no such series, since routes may take 30 s to move onto it. Calls and background series still sample those.
+
+## A link that the least probing fills
+
+Full-size `storm --seed 5306` once had a p99 of 0.55 s, and [later broke promises](slowest-roams.md#small-storms-hid-a-collapse). We suspected reroute series, shares, windows and sleeping routers.
+It broke before the last three came, and breaks without the first. So we counted every packet that was offered to the crowd's link, by its series.
+
+The link carries 1.2 to 1.35 Mbit/s after retries and control. Calls took 0.3. But a light series went back to 100 probes a second after two losses, where the budget counted 30.
+So sampled roams alone offered 1.9 Mbit/s, against a budget of about 0.8, and the link stayed full for 6 s. A trial probed a roam as on shared air wherever light probes alone overdraw a link's budget.
+**It is not in the lab** (`bench/alternatives/sparing-probes.patch`): it makes a failing seed pass by lightening its workload, and a slow roam is no longer probed every 10 ms.
+
+| Probes | Sparing roams | Most offered | Violations; p99 | With `--reroute-probes 0` |
+|---|---|---|---|---|
+| Before (bc806338) | 0 | 2.96 Mbit/s | 2; 2.8 s | 5; 3.7 s |
+| Sparing beyond half of the budget | 1,316 at most | 2.20 | 4; 3.5 s | Not run |
+| Sparing beyond the budget | 764 | 1.86 | 0; 0.93 s | Not run |
+| The same, a few commits later | | Not counted | 0; 1.7 s | 0; 2.4 s |
+
+Each cell is one run. **Fewer probes did worse in one, so chance still decides much.** Calls, arrivals and the first probes of each roam overfill the link by themselves.
+The run of 0.55 s was not repeated. It sampled other roams, and may have been lucky.
+
+A small case is clearer: four routers, with every roam sampled across 1 Mbit/s that loses a fifth. These are p99s on three seeds.
+
+| Roams a second | Before | After |
+|---|---|---|
+| 50 | 7 ms | 7 ms |
+| 70 | 58 to 85 ms | 7 ms |
+| 90 | 0.2 to 1.1 s | 7 ms |
+| 110 | 4.3 to 6.4 s, with 8 to 75 violations | 7 ms |
