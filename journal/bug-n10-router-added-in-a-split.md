@@ -22,7 +22,7 @@ The explorer's seeds 720001529, 720002366 (both `--slow`) and 7701760 are the pr
 (`lone-router-meets-a-split-district`, expected to fail). The lab's check of a side's share knew that rule only for routers that start late, and now knows it for these.
 So is seed 901451, with `--most-routers 30` (`three-routers-whose-arcs-are-all-taken`, expected to fail). Two districts of three each lose routers, and what is left of them meets.
 Each of the three then has an arc that an absent router of the other district takes for its own, and the phone is served after 3 minutes, or at once if one of those stays in reach.
-The lab's check looks only at the seat just before an arc, whose router knew of it, so it does not excuse this.
+The router of the seat just before the arc knew of it, so the lab's check does not excuse this.
 Seeds 733002191, 734001311, 734002770, 862004838 and `--sleepers` 861003463 are of that kind too: a few routers that had never met do so while others are out of reach, and a phone gets no address until
 a former owner has been back for 10 s, or away for 3 minutes, or a lease runs out. Shrunk, the first four pass if their routers have met before. In the last, the phone is served 10 s after the absent router starts.
 Seed 720000974 is another: a former owner counted until 10 to 12 s after a merge, so an address that a phone named then was tentative until its first renewal. [The last 2 s are gone](bug-former-owner-counts-too-long.md).

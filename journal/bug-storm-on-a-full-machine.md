@@ -78,3 +78,4 @@ In the trial, 827 of 44,594 echoes showed a wait of over 20 ms, and 402 were alr
 
 **Since then** the daemon tells the pacer when each poll's packets had left, and that part of an echo's wait does not count. In a unit test, a sender that is 80 ms late used to cut a sound link's pace three times, and use 32% of it. Now it makes no cut.
 Lost echoes were also reckoned from the time between stamps, so a daemon that skipped a look seemed to have lost one. They are now counted.
+The first version read such an echo as a wait of 5 ms. A reviewer saw that this raises the pace of a link that really is slow, so it now moves nothing.

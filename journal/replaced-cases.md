@@ -191,3 +191,12 @@ Four rows were added to the [limits](../docs/promises.md#limits), which claim th
 | The same, with a rival on the same port | **A bug,** with no test. A MAC address in the wrapping would end it. **Since:** a known issue, `quiet-call-gets-its-rivals-exit`. |
 | A hang of over 40 s after a walk into another fragment | A limit. A visit to the border's side looks the same, and must start the 30 s again. |
 | A TCP connection is ended early after an unseen visit | A limit only for a router that does not look. One that asked a waiting phone by ARP each second would see it go, and could wait afresh. **Since:** marked as a limit of this design. |
+
+A third reader (a model) read the changes that followed, and ran nothing.
+
+| What changed | Verdict |
+|---|---|
+| The audit stops a rest's clock at the oldest last ACK before a power cut | The old one was wrong. **Looser than it need be:** that router may have written later, or may not have held the address. It also covered clean stops, which is mended. |
+| `FairDrop`'s phone ends its burst at a loss; a phone sends while its border starts | Stricter in one way, but each dropped a case. The old bodies are back beside the new. |
+| A former owner behind a router that it never met | The old check was wrong, and the new excuses only that case. The explorer's own file is kept too. |
+| A rival that has left; an ACK just before a power cut | Stricter. |

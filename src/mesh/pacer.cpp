@@ -48,6 +48,8 @@ constexpr int kTollStep = 16;
 constexpr Duration kTolledWait = 300ms;
 constexpr double kCatchingUp = 0.1;
 
+Duration aim_at(double capacity) { return capacity < kLeastOnDoubt ? kLongQueue : kTarget; }
+
 uint32_t stamp_of(Time time) { return time.time_since_epoch() / 1us; }
 
 }  // namespace
@@ -168,7 +170,7 @@ void Pacer::on_echo(NeighbourId neighbour, const Echo& echo) {
 void Pacer::on_echoed(NeighbourId neighbour, const Echoed& echoed) {
   const Time sent = context_.now - 1us * (stamp_of(context_.now) - echoed.sent);
   Pace& pace = paces_.at(neighbour);
-  Duration wait = wait_of(pace, echoed);
+  const Duration wait = wait_of(pace, echoed);
   Duration held = 0s;
   bool lost = false;
   if (const auto echo = std::ranges::find(pace.unanswered, sent, &SentEcho::stamped);
@@ -180,10 +182,17 @@ void Pacer::on_echoed(NeighbourId neighbour, const Echoed& echoed) {
   // A queue that drops echoes is full. If there was one already when the link was first timed, most of it
   // shows only in the round trip.
   const bool overflows = lost && context_.arrived - sent - wait - kFullQueue > pace.least_trip;
-  // The daemon's own delay is no queue. It may have come after the echo left, so it shows no spare room.
-  if (wait > kTarget) wait = std::max(wait - held, kTarget);
-  if (overflows) pace.wait = kFullQueue + kTarget;
-  adjust(pace, sent, overflows ? std::max(wait, pace.wait) : wait);
+  // The daemon's own delay is no queue. But it may have come after the echo left, so a wait that it could
+  // account for shows nothing.
+  const Duration aim = aim_at(pace.capacity);
+  if (overflows) {
+    pace.wait = kFullQueue + kTarget;
+    adjust(pace, sent, std::max(wait - held, pace.wait));
+  } else if (wait <= aim) {
+    adjust(pace, sent, wait);
+  } else if (wait - held > aim) {
+    adjust(pace, sent, wait - held);
+  }
   apply(neighbour, pace);
 }
 
@@ -216,7 +225,7 @@ void Pacer::adjust(Pace& pace, Time sent, Duration wait) {
   // A pace that holds nothing back has not been put to the test.
   if (pace.limited_at < sent - interval(pace) && wait < kLongQueue) return;
   const bool low = pace.capacity < kLeastOnDoubt;
-  double error = 1 - 1.0 * wait / (low ? kLongQueue : kTarget);
+  double error = 1 - 1.0 * wait / aim_at(pace.capacity);
   // A token bucket shows no wait until it is well overdrawn, so the pace creeps past the configured rate and
   // the one that last failed, and gathers speed only beyond them.
   const auto near = [&](double rate) { return pace.capacity > 0.7 * rate && pace.capacity < 1.2 * rate; };

@@ -510,14 +510,14 @@ def test_addresses_that_rest_beyond_a_merge_may_fill_the_pool(read_at: int, aske
     assert fails("small_fragment.served", record) != excused
 
 
-@pytest.mark.parametrize("read_at, written, off, excused", [
-    (51, 58, range(12), True), (49, 58, range(12), False), (51, 58, range(11), False),
-    (47, 54, range(12), True), (45, 54, range(12), False)])
+@pytest.mark.parametrize("read_at, written, end, off, excused", [
+    (51, 58, "kill", range(12), True), (49, 58, "kill", range(12), False), (51, 58, "kill", range(11), False),
+    (47, 54, "kill", range(12), True), (45, 54, "kill", range(12), False), (47, 54, "stop", range(12), False)])
 def test_a_rest_stands_still_from_the_oldest_write_if_every_router_goes_off(
-        read_at: int, written: int, off: range, excused: bool) -> None:
+        read_at: int, written: int, end: str, off: range, excused: bool) -> None:
     record = correct()
     seen(*(ack(written if router == 7 else 58, 0, router, A, FIRM) for router in range(12)))(record)
-    record.faults += [Fault(t, what, router) for t, what in [(58, "kill"), (66, "start")] for router in off]
+    record.faults += [Fault(t, what, router) for t, what in [(58, end), (66, "start")] for router in off]
     rows = [Lease(f"100.64.0.{host}", 5, "revoked", False, 0, -1) for host in range(5, 255)]
     said(read_at, 3, rows)(record)
     seen(*(Sight(t, 4, "asked", 3) for t in range(68, 79)))(record)

@@ -5,11 +5,11 @@ import select
 import socket
 import time
 from pathlib import Path
-from typing import Callable
+from typing import Callable, Iterator
 
 import pytest
 
-from rig import Network, Router
+from rig import Network, Phone, Router
 from rig.border import SERVER
 from rig.providers import Providers, connect
 
@@ -40,10 +40,8 @@ def running_time(border: Router) -> float:
     return time.monotonic() - int(Path(f"/proc/{border.daemon.pid}/schedstat").read_text().split()[1]) / 1e9
 
 
-@pytest.mark.parametrize("borders", [1, 3])
-@pytest.mark.parametrize("fault", [change_address, renegotiate_address, reboot])
-def test_a_border_resets_a_connection_whose_translation_it_has_lost(
-        net: Network, borders: int, fault: Callable[[Router], None]) -> None:
+@contextlib.contextmanager
+def doomed_connection(net: Network, borders: int) -> Iterator[tuple[Router, Phone, socket.socket]]:
     district = Providers(net)
     net.start(*district.borders[:borders], *district.lamps)
     phone = net.phone("phone", district.lamps[0])
@@ -52,15 +50,35 @@ def test_a_border_resets_a_connection_whose_translation_it_has_lost(
     near, far = connect(district.server, SERVER, phone)
     with near, far:
         district.server.run(f"ip route add blackhole {district.public_address(district.borders[0])}")
+        yield district.borders[0], phone, near
+
+
+@pytest.mark.parametrize("borders", [1, 3])
+@pytest.mark.parametrize("fault", [change_address, renegotiate_address, reboot])
+def test_a_border_resets_a_connection_whose_translation_it_has_lost(
+        net: Network, borders: int, fault: Callable[[Router], None]) -> None:
+    with doomed_connection(net, borders) as (border, phone, near):
+        fault(border)
+        border.daemon.wait_for_output("started as")
+        phone.wait_to_ping(SERVER)
+        near.settimeout(15)
+        near.send(b"still there?")
+        with pytest.raises(ConnectionResetError):
+            near.recv(1)
+
+
+@pytest.mark.parametrize("borders", [1, 3])
+def test_a_rebooted_border_resets_a_connection_that_sent_during_its_start(net: Network, borders: int) -> None:
+    with doomed_connection(net, borders) as (border, phone, near):
         # A border resets a segment that it sees again after 2.2 s. If the pauses kept doubling, it would
         # have to be ready for the one at 6.2 s. Linux can cap them since 6.15.
         with contextlib.suppress(OSError):
             near.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, 2500)
-        fault(district.borders[0])
-        deadline = running_time(district.borders[0]) + 15
+        reboot(border)
+        deadline = running_time(border) + 15
         near.send(b"still there?")
         while not select.select([near], [], [], 0.1)[0]:
-            assert running_time(district.borders[0]) < deadline
+            assert running_time(border) < deadline
         with pytest.raises(ConnectionResetError):
             near.recv(1)
         phone.wait_to_ping(SERVER)

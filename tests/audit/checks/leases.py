@@ -6,7 +6,7 @@ import math
 from ..claims import ROUNDING_S
 from ..holds import Hold, Stay
 from ..kinds import AWAKE_S
-from ..record import Record, Sight
+from ..record import Fault, Record, Sight
 from ..share import in_doubt, long_gone, share_of, steward_of
 from ..truth import ENDS, MERGE_S
 from .inquiry import ASKING_S, FLIGHT_S, ROAM_S, Inquiry
@@ -337,14 +337,16 @@ def oldest_clock(record: Record, routers: frozenset[int], t: float) -> float:
 
 def rest_began(record: Record, routers: frozenset[int], t: float) -> float:
     """For an address whose rest ends at that time. A rest stands still while all those routers are off."""
-    off: dict[int, float] = {}
+    off: dict[int, Fault] = {}
     outages = []
     for fault in (fault for fault in record.faults if fault.router in routers):
         if fault.what in ENDS:
-            off[fault.router] = fault.t
+            off[fault.router] = fault
         elif fault.what == "start":
             if off.keys() == routers:
-                outages.append((min(oldest_clock(record, routers, max(off.values())), t), min(fault.t, t)))
+                killed = frozenset(end.router for end in off.values() if end.what == "kill")
+                stood = oldest_clock(record, killed, max(end.t for end in off.values()))
+                outages.append((min(stood, t), min(fault.t, t)))
             off.pop(fault.router, None)
     began = t - REST_S
     for start, end in reversed(outages):

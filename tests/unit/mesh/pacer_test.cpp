@@ -195,6 +195,22 @@ TEST(FairDrop, APhonesTrafficOnOneLinkCostsItNothingOnAnother) {
   EXPECT_EQ(passed, 10U);
 }
 
+TEST(FairDrop, APhoneThatFinishesItsBurstIsSparedAfterALongPause) {
+  bpf::Usage usage{};
+  bpf::Outlet outlet{.ns_per_byte = 4000};
+  int losses = 0;
+  for (uint64_t ms = 1000; ms < 100'000; ++ms) {
+    const auto lost = [&](uint32_t phone) {
+      return outlet.admit(ms * 1'000'000, {1500, 1, phone, 0}, usage).lane == bpf::Lane::dropped;
+    };
+    lost(100 + ms % 30);
+    if (ms % 800 != 0) continue;
+    ASSERT_FALSE(lost(7) && ms > 5000) << ms;
+    for (int more = 0; more < 5; ++more) losses += lost(7);
+  }
+  EXPECT_GT(losses, 100);
+}
+
 TEST(FairDrop, APhoneThatPausesAfterALossIsSparedTheNext) {
   bpf::Usage usage{};
   bpf::Outlet outlet{.ns_per_byte = 4000};
