@@ -79,3 +79,8 @@ In the trial, 827 of 44,594 echoes showed a wait of over 20 ms, and 402 were alr
 **Since then** the daemon tells the pacer when each poll's packets had left, and that part of an echo's wait does not count. In a unit test, a sender that is 80 ms late used to cut a sound link's pace three times, and use 32% of it. Now it makes no cut.
 Lost echoes were also reckoned from the time between stamps, so a daemon that skipped a look seemed to have lost one. They are now counted.
 The first version read such an echo as a wait of 5 ms. A reviewer saw that this raises the pace of a link that really is slow, so it now moves nothing.
+
+**That did not cure it.** With the first version, seeds 8101 to 8103 broke `roam_reached` 3,904, 1,154 and 94 times, against 0.4.0's 600, 1 and 0 ([the figures](../docs/benchmarks.md#a-storm-with-nat)).
+Seed 7101 and the parent commit were not run again, so its gain alone is not known. In each run the first break was a phone that roamed at the cut, and then lost every packet to the internet.
+
+Two runs would narrow it, and neither was made: today's daemon with `--no-nat`, which separates the exits from the rest; and the trial's floor split in two, since it also capped the share that control takes from the pace.
