@@ -37,3 +37,11 @@ The count of "no route" errors that judged a marked route is gone, since the che
 - The checks keep about 200 entries for each family in the kernel's table of connections.
 
 **A wrong test.** `test_a_check_takes_the_route_that_phones_take` was expected to fail, and did, but because its border had no mesh interface and never started.
+
+## Unusual gateways
+
+- A gateway that rations its answers is given twice its usual gap, up to 32 checks.
+- Of several next hops, each must answer for itself. Link-local ones cannot, so name a host.
+- A route with no gateway, as on PPP, is `working` only for 32 checks after a reply to a phone. Name a host.
+- If only packets with a firewall mark have a route by the uplink, it is `working` only if the checks get that mark too.
+- For the first 32 checks of a new route, the interval is 150 ms at most.

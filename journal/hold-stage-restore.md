@@ -60,3 +60,25 @@ The new daemon now takes the list of phones from the old one's restart file, wha
 
 A router that missed a switch and its undoing makes that switch if it first hears a router that missed only the undoing. Trying the other copy while it hears routers that it
 cannot join would end that. It is untried: it takes several faults, and loses nothing.
+
+## How the order travels
+
+Each order is a [record](../docs/records.md), and a second one has the **terms** that most routers staged: a checksum of the pools, routes, MAC algorithm and wire format. A router
+follows if its label was ordered and it has staged the terms of the latest switch, so it does not make a change that has since been undone.
+
+With [an operator's key](../docs/keys.md), `switch` needs `--operator-key`, and only an enrolled router follows from outside the mesh.
+
+A router that missed the order may get no records. Its neighbours then put the labels' hashes in [their Hellos](../docs/babel.md), a second each. It believes those once it has caught up and reaches
+at most half of the routers that it knows, and gives the order in its own fragment. If it knows of a later switch with other terms, the Hello must name one that it has never heard of.
+
+## The files of a hold
+
+`tidemesh.toml.held`, beside the configuration, is a link to the hold's folder. One release holds and switches, and the next stages and runs the trial, so these names must last:
+
+| In that folder | Means |
+|---|---|
+| `tidemeshd`, `tidemesh.toml` | The router is held, and runs these. |
+| `previous` | The change is on trial. The switch renames `tidemeshd` to this, and going back undoes that. |
+| `next/` | What was staged: `tidemeshd`, `tidemesh.toml`, and `change` with the label and terms. The program goes at the first start, if both copies are still what is installed. |
+| `starts`, `switched` | The trial's count of starts, and the next list of used labels. They are made beforehand, in case the disk fills. |
+| `staged`, `checked`, `next-keys` | What was staged, as a held daemon of 0.4.0 reads it |

@@ -15,3 +15,16 @@ The time that a real phone saves was not measured, since simulated radios have n
 hostapd reports the newest entry first, so a changed list is written whole, last entry first. What was learnt is not saved: one roam teaches it again.
 
 **What failed.** The first radio test changed one router's channel by restarting its hostapd. The phone's report showed the new channel within 3 s, but two other routers' simulated access points went down too. The cause was not found. The likeliest is that the rig's hostapds share a process id, by which the kernel knows an access point's owner. The test now starts that router on its own channel.
+
+## The rules
+
+The report has up to four radios each of six routers, and then this router's other radios. Only those with the same SSID are in it.
+First come the routers that phones have lately gone to from here, the commonest first. The nearest by route fill the rest, and are all that a daemon has when it starts.
+
+- A router that is out of reach leaves the list in about 6 s. A change of channel reaches it in about 30 s.
+- A reload of hostapd turns the report off for up to 30 s, and beacons offer it only once a station has joined. `rrm_neighbor_report=1` in hostapd's file avoids both.
+- Entries that you add to hostapd yourself stay.
+- `tidemeshctl status` says how many neighbours each hostapd reports. One that lacks or refuses `SHOW_NEIGHBOR` gets none, and works as before.
+
+A router asks each of those routers for its radios once, and again when its own change, when the other restarts, and every ten minutes while phones roam. It remembers 64 routers.
+The message, topic 80, has a list of radios (BSSID, SSID, operating class, channel, PHY type), and whether it wants one back.

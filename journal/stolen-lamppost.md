@@ -44,3 +44,18 @@ Nettle has HPKE's parts but not HPKE, so `src/base/hpke.cpp` joins them. A test 
 
 Admissions and the records' clock are unsigned, since any router's portal must grant them. Routes and leases are unsigned too. A returning router uses both keys for 10 s so that its fragment loses no packet,
 and a thief in range of it is a member again for that long. A key for each link, agreed from the routers' own key pairs, would close that, but RFC 8967's multicast needs a shared one.
+
+## How it works
+
+A router takes a lasting [record](../docs/records.md) from another only with the operator's Ed25519 signature. It trusts its own disk.
+For `ban`, `unban` and `switch`, the daemon drafts the records, and `tidemeshctl` checks and signs them.
+
+Each router makes an X25519 key pair, keeps the secret in `state_dir/keys`, and offers the public key in surveys until it is enrolled.
+Once any router is enrolled, an unlisted border is left out of every choice of exit, and its neighbours ignore its default route.
+
+`revoke` seals a random key to each enrolled router, with HPKE (RFC 9180: base mode, X25519, HKDF-SHA256, ChaCha20-Poly1305). A last record puts it into effect.
+Each router then uses both keys for 10 s, or for up to a minute while it is still copying records, and after that only the new one.
+
+A router that hears a member with another key puts that member's sealed key in [its Hellos](../docs/babel.md), twice a second. The signature makes up for the MAC.
+The member then pulls the other records, and passes them to its own fragment. The order for a switch reaches a member that missed it in the same way.
+A router answers eight such routers a second, and checks eight such signatures.

@@ -44,3 +44,14 @@ A real daemon that fetched and passed on 2.1 MB went from 6,932 to 6,964 kB at i
 
 The test of refusals passed, but took 84 s. A router that is given a bundle stops serving while it checks it, and so forgot what a neighbour had asked for.
 The neighbour waited 15 s and then shunned it for a minute. A router that has forgotten now says so in its next offer.
+
+## The files of an update
+
+One release starts the next, so these names in `state_dir/update` must last:
+
+| Name | Holds |
+|---|---|
+| `bundle`, `waves` | The latest bundle, or its start; how far it may be installed |
+| `next/`, `trial/`, `current/`, `failed/` | An update that is unpacked, on trial, in use, or given up. Each step is a rename. |
+| In those: `tidemeshd`, `settings.toml`, `note` | The update; its serial, its trial's length, and the earlier ailments |
+| `replaces`, `started`, `why` | The installed program's CRC-32; the trial's boots since its last clean stop, one a line; why it failed |

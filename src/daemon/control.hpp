@@ -5,7 +5,7 @@
 
 namespace tidemesh::shell {
 
-// The control socket, and metrics and the map over HTTP. docs/control.md has the requests.
+// The control socket, and metrics and the map over HTTP. journal/control-requests.md has the requests.
 class Control {
  public:
   struct Source {

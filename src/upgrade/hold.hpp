@@ -6,8 +6,8 @@
 namespace tidemesh::shell {
 
 // Keeps a router on a copy of its program and settings, through any restart, while the operator installs new
-// ones. Those are copied in turn once they are checked, and a switch is one rename. docs/upgrades.md has the
-// states and the files.
+// ones. Those are copied in turn once they are checked, and a switch is one rename.
+// journal/hold-stage-restore.md has the states and the files.
 //
 // The copies are in the state folder, which is all that the daemon may write. A link beside the settings
 // leads there, so that they are found even while the new settings cannot be read.

@@ -6,7 +6,7 @@ namespace tidemesh::shell {
 
 // The programs and settings that updates have brought. They are in the state folder, which is all that the
 // daemon may write, and the installed program hands over to them at each start. Each step is one rename.
-// docs/updates.md has the files, whose names must last.
+// journal/updates.md has the files, whose names must last.
 //
 // All of this waits for files.
 class Slots {
