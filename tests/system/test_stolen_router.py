@@ -1,4 +1,4 @@
-"""The operator's key, signed orders and `revoke`, as docs/operating.md has them."""
+"""The operator's key, signed orders and `revoke`, as docs/keys.md has them."""
 
 import contextlib
 import json
