@@ -81,3 +81,16 @@ In `Hoarder.*`, a sender makes up eight addresses a second and renews each as la
 If it associates under each name it has 4,096 of each. The cost is one entry for each running lease that was asked for at the router, and no timer.
 
 **Left.** A sender that takes leases at one router and renews them at another can gather 8,192 more in each lease length. A restart forgets the count until the leases are renewed.
+
+## Beside other programs' filters
+
+| If another program has | The daemon |
+|---|---|
+| An `ingress` queue on the access interface or one of its ports | Puts the guard there |
+| An `ingress` queue on a mesh interface | Puts the guard there, but does not use the link, since `mesh_out` needs `clsact` |
+| An egress filter of priority 1 | Puts `mesh_out` behind it. Packets on which that filter gives a verdict are not paced. |
+| An ingress filter of priority 1, or anything else that keeps a guard off | Keeps that interface down until the guard can go on, and logs why. hostapd or an 802.11s mesh may then need starting again. |
+
+Stations on one radio are kept apart by `ap_isolate=1`, which the daemon sets. The rate is kept for 512 groups of MAC
+addresses, so a station that floods slows the few that share its group. One router delivers to at most 8,192 phones. It lists at most 1,024 addresses of its
+own; on a lamppost, a packet for any other is forwarded. Fragments after a packet's first pass to an open port, and so do routers' ICMP errors.

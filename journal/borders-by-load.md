@@ -74,6 +74,15 @@ Alone, borders by load gave 1.17 times the total and 1.2 times the median, where
 The last row has 1.5 times 0.4.0's total, which misses the target of 2.3. Its median phone meets the target of 3.5 times on three seeds, and has 36 to 56% of the optimum.
 A phone with 32 connections got 2.1 times its neighbours both before and after, and 2.3 times in the last row.
 
+## The rule as built
+
+A way's **room** is what one more phone would get at its tightest link, in either direction, or at its provider. A border's weight is the fourth power of its room, over its distance.
+So of two borders that are equally far, the one with twice the room gets 16 phones in 17. A phone's address decides where it falls, so all its connections take one border while the weights stay the same.
+When they change, it may have connections from two public addresses, as after a roam. A paused or dead daemon leaves the last weights in force.
+
+A provider's rate needs no setting. The border times phones' TCP handshakes, and takes the provider for full while all of them take 20 ms longer than is usual for their servers.
+Its room is then what comes in, shared among the phones that get it and one more. A provider that drops without queueing, or lets handshakes pass its queue, is never seen to be full.
+
 ## What is left
 
 The guess, which was not tested, is that the ways from several borders meet on the last links before the crowd. Then only second paths can help.

@@ -35,7 +35,7 @@ Of four storms with the wait, one broke it twice. The only one of 0.3.0 broke no
 Resumed sessions, dropped routed messages and pulled records did not differ in any of them. `unsent_mesh_packets` comes from the warm-up: that real `rush` counted 724, and its warm-up alone 712.
 The long stalls and brief loops of `rush` at full size did not appear, and are not traced.
 
-**Tried, and left out.** In a [burst](../docs/procs-engine.md#bursts) the lab frees and favours only a daemon's main thread, so the one that writes routes stays on its core. With every thread freed, the slowest write of a storm took 40 ms.
+**Tried, and left out.** In a [burst](procs-engine.md#bursts-as-the-lab-now-handles-them) the lab frees and favours only a daemon's main thread, so the one that writes routes stays on its core. With every thread freed, the slowest write of a storm took 40 ms.
 But that was one run on a shared machine, and it rerouted no faster (800 ms at p99, against 400 and 760).
 
 **Test.** None, since it takes the whole machine: `sudo bench/figures "storm --seed 3401" --engine procs`.

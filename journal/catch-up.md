@@ -257,3 +257,14 @@ These are single runs, and two of one design differed by up to 0.4 s. The last t
 `split --routers 2500 --phones 125000 --cut-seconds 30 --seed 1032` collapsed: 97% of a link went to control, and owners agreed after 33 s. We suspected the new multicast, but it was worse without.
 A count by type showed 200 kB a second of routed messages at each end of the healed link, and hardly a pull. 156,000 leases make a /14 pool tight, and there every
 steward asked for its arc back after a merge. With a /13 pool the same run held. That exchange is now only for small pools (62260a4), and the /14 holds too: owners agree in 6.8 s.
+
+## When a router is ready
+
+| Stage | Reached | From then on it |
+|---|---|---|
+| Caught up | 1.5 s or more after the start, once no neighbour has a higher mark | hosts phones. It publishes what only its disk knows by then, and after 3.5 s at the latest. |
+| Ready | 3.5 s or more after the start, 0.7 s after the last pulled claim, and once every disk that has begun to flood has ended, or stalled for 10 s | grants, confirms and revokes |
+
+A router's log of grants jumps to the mark 131,072 once its disk is published, which tells the others that it has ended.
+
+A stall of under 5 s undoes neither stage. But after one of 1.5 s, a router checks with the three before it on the ring before it hands out an address.

@@ -78,16 +78,7 @@ With router 53 alone, `connection_kept` broke once: five SYNs in a row from a ph
 
 ## Goodput by phone
 
-A report's `phone_download_kbps` and `phone_upload_kbps` say what phones got. A phone's goodput is the in-order bytes of all its
-connections, over the time in which it wanted any.
-
-| Key | Meaning |
-|---|---|
-| `phones` | How many are counted. One that transferred while it stood at an uplink with no `provider_kbps` is left out, since nothing limited it. |
-| `total`, `p50`, `p10`, `min` | Over those phones |
-| `starved` | Phones that got nothing for 10 s on end |
-| `advantage` | What a phone with several connections got, over the mean of the phones with one that stood at its router: `mean` and `max` |
-| `optimum` | `total`, `p50`, `p10` and `min` at the max-min fair optimum |
+[The report](../docs/report.md#goodput-by-phone) gives what each phone got, beside the optimum.
 
 To measure 0.4.0 in the same way, put a copy of `tidemesh-lab` in a folder with that release's daemon, named `tidemeshd-0.4.0`, and
 `bench/as-0.4.0`, named `tidemeshd`. Run it with `--engine procs` on a scenario made with `--no-nat`.

@@ -49,6 +49,29 @@ No budget can recover in 10 s from work that takes 40. A cold start of 64 router
 - **Waiting for a link that is opening** held a router unready for over 5 s beside a one-way link. The wait is now 2 s at most, and
   only before it has caught up.
 
+## The budget as built
+
+Neighbours may share the air, so each mesh interface has one budget for the control traffic that can wait. Its **fair
+share** is the part of `link_kbps` below, divided by the number of routers that it has heard in the last minute, itself
+included. A frame counts as 180 µs and its bytes.
+
+| Traffic | Part |
+|---|---|
+| Probes and challenges, with their answers | 15% |
+| Batches | 10% |
+| Requests | 15% |
+| Repairs, and prefix routes | 20% |
+| Pages and catch-up | 20% |
+
+The budget starts at 64 times the fair share, which holds nothing back on a radio with a few neighbours. While it is that high, pages
+and catch-up are limited only by the budgets of the links.
+
+| Sign | The budget |
+|---|---|
+| The loss of Hellos, over four or more neighbours, is over 15 points above its usual level | falls to the fair share, and by half again after each 0.7 s that this lasts, down to a quarter |
+| Eight links are in doubt at once | falls to 2,000 / *n*² times the fair share, for *n* routers, but not below it |
+| Hellos arrive | rises: it doubles in 50 ms with 7 routers, and in 4 s with 64 |
+
 ## What is left
 
 After 5 s in which nothing gets through, 64 routers with 5% loss have their links back in 4 s, and reach each other in 8 s at 6 Mbit/s and

@@ -48,3 +48,9 @@ seqno request goes at once, as it did after a retraction.
 
 Replies to phones count as answers. That alone would leave a rationing gateway doubted all night, when phones are quiet, and the alert would ring. So
 the patience is twice the median gap of the last five answers. The mean would not do: one outage would make the next slow to notice.
+
+## What a border announces
+
+A border that starts announces nothing until it has caught up, since answers come back through it. One whose provider does not answer, or that another outranks, announces a metric of 32,768,
+and itself takes any feasible route below that. If both hold, it announces nothing. A router that is stopping adds 16,384, so its neighbours keep using it until they have another way.
+A stock router's default route is a second origin.

@@ -159,3 +159,16 @@ At e5cf3b43: 25,000 of the full mix, 12,000 each of `--conflicts` and `--sleeper
 | A new phone waits for an address | 770300609; `--conflicts` 770260985, 770360187, 770760955 | The last three fail alike. |
 | A lease is not promoted | 770900080; `--conflicts` 770160802 | The first fails alike. |
 | A loser is not deauthenticated in time | `--conflicts` 770460246; `--sleepers` 770950526 | Both fail. On 30 other seeds, each scenario fails 3 times with either release. |
+
+## What it draws in 0.5
+
+- **Districts:** 2 to 80 routers, a quarter of them with 9 to 12; lines, strips and bushes; pools from 13
+  addresses; leases from 10 s; no uplink or several; now and then IPv6, or a router with another key or pool.
+- **Stories:** roams faster than the flood; roams in the middle of DHCP; splits that leave 9 or 10 routers, with
+  joins just after the cut and phones that cross it; sides that have never met; firm leases that meet in a small fragment; a kill just after
+  an ACK or a roam; power cuts; every kind of bad disk; pauses; one-way and flapping links; clones; phones that
+  sleep or decline; stations with a static or stale address; stray packets; repeated short stalls; fades; clean restarts; downloads.
+- **Exits:** four seeds in five have NAT, unless the district begins in pieces. One in four has more uplinks, long calls and downloads, and borders and providers that fail.
+- **Load:** one seed in twelve has links of 50 to 300 ms or 200 kbit/s, and one in forty a crowd of up to 200. One in twenty
+  shares a 6 Mbit/s channel, and one in twenty has routers that are 40 times slower.
+- **Phones:** a quarter are of each make. Three reconnections in ten are by DISCOVER.

@@ -160,3 +160,16 @@ Still to try: moving only the routes that carry traffic, and moving them back as
   On a real map with such a link, 2 of 9 runs still have a few leases 5.4 s late, against 8 of 9 with thousands.
 
 [slowest-reroutes.md](slowest-reroutes.md) has the later changes to the checks, and replaces the rule of eight queues above.
+
+## An idle link, measured
+
+`build/bench_babel_links 20` measures one idle link in virtual time, so the figures do not depend on the machine. Times are
+median / p99 of 2,000 trials, until both ends agree. Loss is for each attempt, each way.
+
+| Link | Up, ms | Dead, ms | One-way, ms | False alarms in 20 h | Cost changes an hour | Bytes a second |
+|---|---|---|---|---|---|---|
+| 5% loss | 55 / 203 | 578 / 655 | 570 / 692 | 0 | 0.10 | 580 |
+| 30% loss | 70 / 432 | 569 / 656 | 546 / 697 | 0 | 0.00 | 735 |
+| 30% loss, 200 ms delay | 1253 / 1627 | 1691 / 1849 | 1861 / 2090 | 0 | 0.15 | 1039 |
+| 30% loss, no retries | 401 / 2780 | 774 / 958 | 753 / 1079 | 2 | 0.00 | 756 |
+| 50% loss, no retries, 100 ms delay | 2115 / 8236 | 1160 / 1276 | 1277 / 2067 | 97 | 0.80 | 1302 |

@@ -42,3 +42,18 @@ The price: in a split, a phone that is off the air for over 2 s in mid-handshake
 
 Of 1,000 seeds with `--exits`, the same eight failed before and after, all on `connection_kept`. Six were shrunk. Five of those have a router that has restarted or lost power while a border is out of reach.
 In the sixth, a phone whose call is waiting visits a third fragment. Its router cannot tell that from a visit to the call's border, so it counts afresh (`call-waits-afresh-after-a-visit-beyond-a-split`).
+
+## The rules that resulted
+
+While no border is in reach, new IPv4 flows still take the last best one for 3 to 8 s, since the routers between may only be restarting.
+Later ones have no exit yet, but are sent only toward that border, unless a stock Babel router offers a default route. When a border comes into reach, the others get a second to follow, and such a flow takes the one that has let it out, or else the best.
+After 35 to 40 s with no way out, it is ended too.
+
+A phone that has been disconnected, or has paused in the test for a call, may be beyond a split. So its next unknown flow goes to the daemon, and waits if that is restarting.
+
+A border that has rebooted, or has a new address, resets the TCP connections whose translation it has lost, when a segment comes again after a pause of about 2 s.
+
+The flows of an overflow are less safe in a fault than others:
+
+- If its exit is lost, those of UDP move after 1 s. Those of TCP move if a new connection finds no place.
+- If the old router is lost too, they take the border whose overflow was used last.

@@ -74,3 +74,34 @@ The daemon turns the offload off.
 
 `test_a_neighbour_that_returns_with_another_mac_address_is_reached` failed 3 runs of 4 on Debian's 6.1 under qemu, which looked like a difference in that kernel's neighbour handling. The test raced. It flushed
 the interface's addresses, the slow kernel then added its own link-local one, and the daemon rightly used that. With `addrgenmode none` first, it passed 4 of 4.
+
+## What each program does besides
+
+| Program | Its other jobs |
+|---|---|
+| `access_in`, `port_in` | The guards. They keep ARP, DHCP and neighbour discovery from the kernel's stack. `port_in` takes IPv6 fragments past the bridge, where `br_netfilter` would join them. `access_in` answers for the gateway while the daemon is away, and drops a phone's reports of a hole just after a roam. |
+| `mesh_port_in` | Does for fragments what `port_in` does, on the ports of a mesh interface that is a bridge |
+| `mesh_in` | Guards the router's own addresses. Notes when each neighbour was last heard, and the MAC address of each Babel packet's sender, which the daemon takes if that very packet is authentic and fresh. It leaves alone the frames of a VLAN or macvlan on the same cable. |
+| `mesh_out` | Picks the queue, and wakes the daemon if the neighbour has gone quiet. Raises a TTL of 32 or more to 254, once, as the packet enters the mesh. |
+| `hub_out` | Makes errors and fragments. Gives the daemon a copy of each packet whose exit it had to guess: up to 500 a second for each of 64 groups of phones. |
+| `lan_in` | On a border, takes answers to phones from an interface that does not forward. |
+| `copy_access` | Picks the frames that the daemon sees: ARP, DHCP, neighbour discovery, and the first 64 bytes of a frame whose sender has no host route here. |
+| `copy_delivered` | Picks the frames that the daemon keeps for a replay, and notes when each phone last sent a packet. |
+| `copy_report` | Drops hostapd's messages while 100 are unread, so that hostapd never waits for a stalled daemon. The daemon then reads its list of stations again. |
+
+| A packet that | Gets |
+|---|---|
+| Is out of hops | "Time exceeded" |
+| Is longer than the MTU of its next interface | Fragmented, if it is IPv4, has no options and allows that. Otherwise "too big". |
+| Is for the outside, while no way out is known | "Unreachable" |
+| Is for an exit that has been lost for under 35 s | Dropped in silence |
+| Is for one that has been lost for longer | A TCP reset, or else "port unreachable". A TCP connection that only waits is reset too, unless it has sent nothing since its phone came to this router or the daemon started. |
+| Is for an address of the pool that has no route | Dropped in silence, since a roam may bring the route back |
+
+Errors quote 128 bytes. Each of 64 groups of senders gets 100 a second, after a burst of 50.
+
+A packet socket sends Babel's packets to a MAC address that the kernel does not have for the neighbour. So a challenge reaches the sender of a packet that may be a replay,
+and phones' packets do not. Those frames do not pass the firewall's `output` chain.
+
+The kernel's own routes are written by a second thread, since each change takes a lock that a driver may hold for long. While that waits, the routers' own packets keep their old way, and can loop.
+Babel's have metric 2048. The default route has 2,000,000,000, so that a tunnel is not routed into itself.

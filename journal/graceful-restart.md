@@ -73,6 +73,19 @@ and power losses were taken out.
 In the second run, six samples passed 50 ms, at two moments. Each moment is that of a link's fade, of 132 and 77 ms. The
 first link ends at the probes' uplink; that the second lay on their path was not checked.
 
+## What keeps packets flowing meanwhile
+
+| Meanwhile | What keeps packets flowing |
+|---|---|
+| A phone checks its gateway, or another phone | Once ARP or neighbour discovery has waited 0.6 s for a daemon, the kernel answers. So the phone's first or second retry is answered. It answers ARP only for phones that it delivers to, or for the gateway from an address outside the pool. It answers neighbour discovery for both of the gateway's IPv6 addresses. |
+| A phone beyond the router renews or roams | A new location would stop the packets on a trail. So a neighbour takes none from a restarting router until it has the route, or 1 s after the takeover. |
+| A route looks for another way to the silent router | It takes a direct link that loses over 10% of attempts only once the router has been heard there. So does a default route, for a link to the border. |
+| A link carries more than `link_kbps` | Both ends keep its pace. |
+| A neighbour restarts too | Both take over 1.5 s after they meet, if that is within 3.5 s of their starts. |
+
+The restart file changes at every roam and is never synced, which is why it is kept off disks. It counts only if `tidemesh0` has its random mark, which `ip link show tidemesh0` shows as the alias.
+With plain routes there is no file, and the alias has the router's id. For one to three minutes after a change of id, the alias ends with the old one, as `after 004242`.
+
 ## Not done
 
 The netlink back end and plain routes restart as before. The first would need a second set of 120,000 kernel routes, and

@@ -154,3 +154,39 @@ address is granted twice, and no phone is refused or thrown off.
 
 With 100 pinned daemons, `rush` took the lab 1.10 cores for 47,500 frames a second, and `ferry` 0.91 for 38,700. Two thirds of
 it is the kernel forwarding inside `write`, and the TCP model is under 1%. Nothing in the profile was worth cutting.
+
+## The models' settings
+
+On a shared channel:
+
+- An attempt takes 120 µs plus its bytes, and 60 µs more if it is unicast. A multicast frame is one attempt for all
+  neighbours.
+- For that time neither the sender nor any router linked to it may begin another. A link that is cut still counts.
+- When the air is free, the router that has gone longest without sending goes first. Nothing collides.
+- A router sends its oldest frame that the link's own `kbps` allows. A frame that would wait over 100 ms is dropped.
+
+In a download, whose frames have their true sizes:
+
+| End | Model |
+|---|---|
+| Host | CUBIC from a window of 10 segments. It finds losses by SACK, RACK and tail loss probes, slows down by PRR, and undoes that if timestamps or D-SACK show that nothing was lost. Its timeout is the round trip plus at least 200 ms. |
+| Phone | It acknowledges every second segment, or after 40 ms, and at once if one is out of order. Its window grows from 45 to 512 segments, which allows 200 Mbit/s. It opens with SYN, closes with FIN, and sends a keepalive after each 5 s of silence. It connects again if it is reset or its address changes. |
+
+In a dual-stack district, every second transfer uses IPv6. Without NAT, the host sends through the uplink that last brought it that download's packets.
+With NAT, a sampled roam's probes come on a connection that the phone opened just before. A phone connects again after a reset, or a hard ICMP error for a call. Until a datagram gets through, it tries a new port every 200 ms. While a call hangs, it opens a new connection each second.
+
+For a slow simulated daemon, `lab/sim/processor.hpp` has the prices. The costs of a turn, an input and an event were fitted to the CPU time of 120 real daemons of 0.2.0 in four workloads, and the
+others are estimates. The machine was a busy AMD EPYC virtual one; a quiet one takes about 55% as long. The model sees only
+inputs and outputs, so it does not show a change in the core's own code.
+
+This is a workload that it was not fitted to, `generate arrivals --routers 40 --phones 6000 --seconds 22 --slow F`. Each
+cell is the simulator, and then real daemons with `--pin true` on two cores:
+
+| F | `busy_share`, mean | `busy_share`, max | Handover, p99 | DHCP, p99 | Promises |
+|---|---|---|---|---|---|
+| 1 | 0.83%, 0.90% | 2.2%, 1.8% | 34, 42 ms | 149, 160 ms | held, held |
+| 40 | 29%, 38% | 57%, 60% | 46, 85 ms | 215, 358 ms | held, held |
+| 100 | 65%, 72% | 84%, 92% | 208, 1,100 ms | 1,050 ms, never | held, broken |
+
+So the simulator is the kinder of the two, and a factor that only just holds there needs a run on real daemons. Pin that
+run: a daemon that wakes on an idle core takes about twice the CPU time, and the factor multiplies that too.

@@ -160,3 +160,13 @@ once. The urgent batches were mostly for roams off dead routers, which every rou
 | acf87a9 | | 6.4% |
 | ec21d58 | [Trails](trails.md), no early reminders, and the table's shorter records | 5.6% |
 | 45a09d2 | Only an urgent search that has failed nearby hurries a session | 3.9% |
+
+## Measuring the mesh alone
+
+    build/bench_mesh WORKLOAD ROUTERS SECONDS ROAMS_PER_SECOND [SEED [SHAPE]]
+
+runs the mesh layer alone in virtual time, on a generated workload's links and faults, with a stand-in for the table.
+It prints outages between random pairs of routers, the time for news to spread, each link's busiest 5 s, path
+stretch, and the mean router's wake-ups and frames in each second.
+
+`build/bench_detour` times the repair of routes that must go the long way round a ring.

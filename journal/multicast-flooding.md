@@ -109,3 +109,22 @@ the Hellos already take 0.8%, so no timing will do: fewer routers would have to 
 that its other neighbours have it too, or every reroute would drop host routes.
 
 The busiest routers' air is mostly not the flood's. In `ferry --routers 200 --phones 6000 --channel-kbps 6000` the top twentieth sent 91 unicast frames a second, of which 44 were the pacer's echoes and 18 requests and repairs.
+
+## The budgets of a link
+
+Shares are of `link_kbps`, and count whole frames and the expected retries of unicast.
+
+| Traffic | Waits when the link's total has reached |
+|---|---|
+| Pages of rows, and the table's catch-up | 45%, but one message may go every 100 ms |
+| Batches | 75% |
+| Repairs | 75%, ahead of batches; or when repairs alone take 35% |
+| Requests | never, though they count toward the total |
+| Handovers | never; but they are dropped once they alone take 25%, and the flood then brings the location |
+| Routed messages | never; but they wait while they alone take 50%, and those that overflow one frame are then dropped. Past 70 frames a second, or 5% of the link in headers while its total is at 45%, they wait for the next frame and share it. |
+
+When repairs to a neighbour are themselves lost again and again, its link is taken to be slower than configured, unless it loses over half of
+its Hellos with a short round trip.
+Its catch-up is halved, down to a sixteenth, and its repairs down to a quarter. Both recover within 8 s. Batches slow down only if every
+link is congested. A neighbour whose link cannot carry the live news falls behind, and starts a new session
+once it lags by 256 batches or 8 s.

@@ -155,3 +155,20 @@ These searches find no fault, on the rules as of 780de1c:
 
 **Still open.** One seed in 15,000 [fails](../docs/known-issues.md), from one in 1,300. A search asks one lender at a time. On a line of 30 slow links with a crowd, each refusal costs 12 s. Asking several at once would tie up several addresses for each phone, and was not tried.
 The code grew again, from 2,322 lines in `src/ownership` and `src/leasing` to 2,562.
+
+## The waits that keep an arc safe
+
+Arcs move when a router is added or the pool grows. A router that is out of reach has not heard, and is the *former owner* of what it still takes for its arc. Its addresses count as an absent owner's.
+
+A router that starts, or finds that it was paused for 1.5 s, hands nothing out until the three routers before it on the ring have heard of it, and told it what they lent in its arc.
+Nobody borrows from a router that came back, or was first met, under 2 s ago.
+In a pool of 4,096 addresses or fewer, a router also asks those three again when one comes back from across a split.
+In a larger one it does so only before it lends an address that a phone names. Such an address also waits until a merge is 1 s old, and for 1 s before a stand-in is asked, since the route to its owner may be on its way.
+
+A router that has restarted lends no unused address for 3 minutes, in case it has lost its disk.
+
+No lease is made firm in the first 2 s after a merge has brought a fragment up to ten routers, whether or not they had met before. Nor is one for as long as this router, or one that confirms, is still behind after
+such a merge, up to 3 minutes.
+
+A lease that is tentative here may have been promoted across a split. So it counts as one that may be firm, unless the ring has fewer than ten routers in all, or this
+router gave its last ACK and the phone has not been away since, but for being thrown off in the last 3 s and before it was due to renew.

@@ -119,3 +119,25 @@ up 50 s later, and all three `day` runs broke even without the bad links. Such a
 
 Until then the map had drawn 1,200 routers only from made-up rows. On 1,200 real daemons it showed a fault that those could not. The far side of a split had never been asked for its
 positions, so 550 routers stood in one row, three times as wide as the district. They now wrap within its width. [The manual](../docs/operating.md#the-live-map) has a picture from a later run.
+
+## What a survey costs
+
+| At 1,200 routers | Time | Median link | Busiest link | Of that link's 5 s (target 1%) |
+|---|---|---|---|---|
+| `routers`, after all have started together | 0.4 to 0.7 s | 0.2 kB | 8.2 to 9.4 kB | 0.7% |
+| `routers`, when no two have the same uptime | 0.6 to 1.3 s | 0.2 kB | 12.5 to 14.2 kB | **1.0 to 1.1%** |
+| `topology` | 1.0 to 2.3 s | 0.2 kB | 45 to 51 kB | **3.6 to 4.1%** |
+
+The figures are from `build/bench_survey 1200 7 0`, `1200 7` and `1200 8`, which ask from a generated district's western
+end and from a random router, in virtual time. They count whole frames, without the radio's retries, on 2 Mbit/s links.
+The names there are like `lamp-417`; longer and less alike ones cost more. So do links that carry phones' traffic, which those did not.
+
+On 1,200 real daemons with idle phones, on one busy 32-core machine, `routers` took 0.8 s, `topology` 2.2 s, and a trace of 24 hops 0.3 s.
+The asking daemon grew by 0.9 MB.
+
+## When a router's id changes
+
+| Case | How it is known |
+|---|---|
+| Its disk is in another machine | Every mesh interface is there, and no recorded MAC address is. Besides, each interface that had a maker's address has another maker's address, or no mesh interface has a recorded name. A change in a locally administered address shows nothing. |
+| Another running router has its id | That router sends it a *namesake* message (topic 72, with one number: its title). The higher title keeps the id, and then the higher router-id. The machine on which `identity` was written has the best title, and next a router that has run before. |

@@ -111,6 +111,24 @@ same router had a link to the other, which was far from full. The toll should ha
 With both mended (26c9e1a) and the same probes, that seed holds, and handover p99 falls from 4.9 s to 44 ms. The two were not measured
 apart. One of the 763 had another cause; see [catch-up.md](catch-up.md#the-fastest-roaming).
 
+## Smaller limits
+
+- A phone's own flows share its queue. Its TCP downloads yield to its QUIC, and more than two of them on a slow share still lose packets. So do those of over about 15 phones on 2 Mbit/s.
+- A download can lose packets until it has used up the window that its phone offered before the first flag. At 1 Mbit/s, a window of 1 MB takes 8 s.
+- A fast download that resumes on a slower pace, after seconds with no signal, can lose its first burst. It then waits for one more of TCP's doubled timeouts.
+- A frame that the radio gives up on still stalls a download for up to half a second. Eight tries for each frame, in place of four, bring the worst stalls down to about a quarter of a second.
+- With under about 6 kbit/s for each phone, TCP's timeouts leave some with nothing for 10 s.
+- A link that is much faster than `link_kbps` is limited for the first two seconds or so in which it is loaded. It keeps its pace through an outage and a graceful restart, but not through a reboot of either end.
+- A much slower link that is full from its very first packet has its queue taken for its delay, until an echo is lost. Phones behind it can lose their packets for about a second.
+- Jitter of 10 ms or more can hold a link to 85% of `link_kbps`.
+- A packet that is on the air cannot be overtaken. At 2 Mbit/s a full one takes 6 ms, and as long again for each retry.
+- Neighbours that share a channel are paced apart, each by its own echoes. Stock Babel neighbours are not paced.
+- The root queue is made when the daemon takes up an interface, since the kernel drops packets while it changes one. The classes are made when a link first has to queue, so its first burst passes unshaped.
+- Under another program's root queue, phones that are ahead of their share still lose packets, and all else is up to that queue.
+- A router keeps counts for 1,024 flows and 2,048 phones, and forgets the lightest first. More than 16 phones share queues, though their shares stay equal.
+- Echoes take 1% of a busy 2 Mbit/s link, and 5% of one under about 400 kbit/s.
+- The toll moves the routes to routers and the default route, but not plain mode's host routes.
+
 ## Real queues
 
 With downloads in the lab, the policer's flaw showed at once. TCP needs a standing queue, the policer held no packets, and so that queue

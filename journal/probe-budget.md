@@ -81,3 +81,28 @@ A small case is clearer: four routers, with every roam sampled across 1 Mbit/s t
 | 70 | 58 to 85 ms | 7 ms |
 | 90 | 0.2 to 1.1 s | 7 ms |
 | 110 | 4.3 to 6.4 s, with 8 to 75 violations | 7 ms |
+
+## The series as built
+
+| Series | For | From | Sent |
+|---|---|---|---|
+| Handover | 2,050 roams, at least half from the busiest 30 s | The phone's uplink; one in five from a random router | Every 10 ms, starting 50 ms before the phone leaves, or 450 ms from a random router. They stop once they have arrived for over 1 s. After 2 s without delivery they thin out. |
+| Arrival | Every association and new address, both ways | A random router, the uplink, or the router just left | After 300 ms, and then every 200 ms until one arrives |
+| Stay | Every phone, now and then; a quarter go upstream | A random router | As above; 150 series a second in all, and at most one a phone in 2 s, on average |
+| Restart | Two phones of a router whose daemon restarts, and ten at a time at most | The uplink (both ways), or one random router | Every 10 ms, from 300 ms before until 5 s after, or until the phone moves |
+| Reroute | Phones that stand still behind a link or router as it fails for longer than a fade, if there is a way round | The uplink (both ways), or a router a few hops away | Every 10 ms, from 400 ms before until one arrives 400 ms or more after |
+| Background | One phone for each 8 routers, up to 32 | The uplink (both ways), or one random router | 20 a second |
+
+Half of the arrivals are probed from a random router, but no more than 150 a second. A probe from a router enters
+at its radio, so no uplink is needed. With no uplink in its fragment, a phone's upstream probes go to another
+phone. In a dual-stack district half of the series use IPv6.
+
+Probes at 10 ms would fill the links near a crowd, and cause the gaps that they measure. So the lab guesses their paths before the run, and gives them 48% of each direction of each link,
+retries included, and 24% of each router's air. That is 20 series on 2 Mbit/s; `--full-probes` scales both shares.
+
+1. Reroute series take up to half of it.
+2. Every sampled roam is probed every 10 ms until it is reached, even beyond the budget.
+3. While the budget lasts, a roam keeps that rate. The others slow to 50 ms, and are counted as `lightly_probed_roams`.
+
+On a shared channel those others start just early enough to be arriving as the phone leaves. They slow to 80 ms if not reached in 100 ms, and to 140 ms while each probe arrives.
+A gap over 100 ms can then read 80 ms too long. Any silence over 200 ms still shows.

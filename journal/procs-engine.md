@@ -155,6 +155,21 @@ later the final code took 0.92%, and we suspected the `Usher`. So `ferry --seed 
 
 It was the host, which had become slower although it reported almost no stolen time. So only runs made side by side compare.
 
+## Bursts, as the lab now handles them
+
+In a pinned run, the lab's threads go first, then the daemons' helper threads, and then their main threads. In the warm-up, each core starts one daemon at a time.
+
+The lab also reads each daemon's wait for a core ten times a second, and acts on it:
+
+| When | What the lab does |
+|---|---|
+| A daemon waits 15% of the time, or the mean daemon half that | Lets the daemon use every core, until both fall to a third of that. |
+| It also waits more than the mean daemon | Lowers its nice value, to -8 at most. |
+| The mean wait for each wake-up is over half a tick | Makes the tick twice that wait, up to 2 ms, unless `--tick-us` is given. |
+
+Kernel tables are counted at 130 bytes an IPv4 route, 490 an IPv6 route, 600 a nexthop and 460 a neighbour. Those are
+the growth of slab and per-CPU memory over 20,000 entries or more, on x86-64 with 32 cores.
+
 ## Not explained
 
 At b472253 on the Zen 3, with free daemons and a 1 ms tick, `day --seconds 60 --seed 724` was valid, and broke

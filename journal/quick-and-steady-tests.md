@@ -94,3 +94,17 @@ The lab could time its own part of each start, but a large run that restarts hun
 RapidCheck and the fuzzers drew fresh seeds, and a fuzzer ran for 20 s. On the busy machine the mesh fuzzer spent all of that on loading its 2,036 inputs, and mutated none.
 Each now makes about twice the runs that it made then, with a fixed seed and fixed addresses. Two runs of the access and store fuzzers then ended with the same corpus. The price is that CI finds
 nothing new in unchanged code, so searches are run by hand.
+
+## The caches, and the longest tests
+
+| Kept in `~/.cache` | Reused when these are the same |
+|---|---|
+| `ccache/`: objects of every build, the last release's too | The compiler, its flags, and the bytes of the source and its headers |
+| `tidemesh/tidy/`: the files that passed clang-tidy | Those, and the checks |
+| `tidemesh/sysroot-*`, `tidemesh/kernel-*`: cross-built libraries, and the radio tests' kernel | The script that makes them, and the versions of Debian's packages |
+
+ctest starts with the tests in `tests/longest-tests.txt`, and pytest with those marked `long`.
+
+`unit.lab_day` runs a simulated day in which 8,640 phones come and go at two routers. It fails if a router's heap or
+lease file grows after the first six hours. `Endurance` restarts three routers in turn for seven hours, beside one that never stops, and fails if one is not ready or the heap grows.
+`build/tests/test_roaming --gtest_also_run_disabled_tests --gtest_filter='*AWeek*'` does so for a week. The unit tests with `Wrap` in their names take each counter through zero.

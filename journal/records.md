@@ -58,3 +58,16 @@ A sync for each admission would write a 4 kB page each time: 1 GB a day (reckone
 The ration was at first for all writes. A real daemon that caught up from nothing spent it in the first second, and then held 2 MB of unwritten records for ten minutes: 4.5 MB in all. A write of 64 kB now needs no ration, which left 2.6 MB.
 
 The lasting records stay in `notices`, in lists that 0.4.0 reads, because a failed upgrade falls back to that release and must keep its bans.
+
+## What a busy portal costs
+
+With 250,000 admissions a day, `build/bench_records 250000 SEED` gave these for seeds 1 to 3. It runs twelve routers in virtual time, on 2 Mbit/s links that lose 20%.
+
+| What | Cost |
+|---|---|
+| Memory | 2.8 MB, and for a moment the file's size as well, while that is read (2 to 4.5 MB) or replaced (2 MB) |
+| Flash | 4.0 MB a day, in 173 writes |
+| Traffic | 2.3 to 2.9 kbit/s on a link, and 11 more packets a second to a router |
+| A merge after 10 minutes; after 2 hours | 2 s; 8 to 9 s |
+| A start with an empty disk | 24 to 25 s |
+| Reading the file, at a start or a restore, during which the daemon does nothing else | 0.4 to 0.7 s on a busy x86-64 server |

@@ -142,3 +142,9 @@ Every probe was traced in runs of 1,200 real daemons, on a quiet machine, before
 
 The last runs, on three fresh seeds, gave a p99 of 85, 68 and 40 ms over every roam, and 35, 64 and 33 over ordinary ones. On the first, over 1% of the sampled roams were hard and slower than
 every ordinary one. Nothing that shortens a near roam can move that figure, and no design for far roams was tried.
+
+## Limits
+
+- The repair of a real loss can be put off by the 100 ms in which reports of a hole are dropped. A replay that waits longer in a queue is still seen out of order.
+- A router copies 4,000 packets a second at most, of up to 9,000 bytes, and drops the reports of 256 phones at a time.
+- Only packets that were delivered to the MAC address that the handover names are replayed, and only once. `packets_replayed` counts them.

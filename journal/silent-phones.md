@@ -104,3 +104,17 @@ The first guess was the rule that gives a phone more time after a late timer. Th
 
 A clock runs on from the quickest reading that it has heard, so later stalls add nothing to its lag. The allowance is now 1 s at most. If a clock does lag by more, a router may take a route wrongly, and the one that loses it asks its phone.
 None of 190 such runs then broke `address_kept`. `slow-spell-leaves-no-doubt-about-a-later-roam` failed on 40 seeds of 40 before, and on none after. The real storm was not traced, so it may have had another cause.
+
+## The rule as built
+
+| Evidence | The router |
+|---|---|
+| An association, or a frame under 200 ms old | Takes the route |
+| The location is missing, its own (perhaps from its last run), or that of another phone which this one beats | Takes the route, unless the phone has since been placed elsewhere. If only a list shows the phone and there is no location, it first becomes ready. |
+| It saw the phone clearly after the location's version: by 0.75 s and a round trip, which counts as 1 s at most. hostapd's `connected_time` counts, at the earliest that it allows. | Takes the route |
+| Anything else | *Probes* the phone by ARP, and then deauthenticates it |
+
+A phone that is awake answers the probe, within 0.7 s. After a plain roam it is given 0.3 s, or 2 s if it was heard here just before. One that is here and asleep associates again, which settles it. One that has gone loses nothing,
+and its access point stops listing it. The counter is `stations_cleared`. If the phone keeps coming back into doubt, the gaps double from 1 s to 256 s.
+
+A phone on credit keeps its route for a lease length after it was last seen, or after the daemon started.

@@ -110,6 +110,42 @@ Every 10 ms is the gap's definition, so it is the default. But in a district of 
 the demo then dropped up to 41,000 frames at full queues, and broke `roam_reached` with its own probes. So an uplink probes at most 20
 roams at a time at the full rate, half a link's worth, and the report counts the rest.
 
+## The phones and districts that are modelled
+
+Phones speak DHCP, ARP and IP with wire code of their own. Half of them ask for rapid commit. They retry after
+1, 2, 4 and up to 64 s, renew at half the lease, and count a lease from their last request. They ARP for the
+gateway and for peers in the pool, and answer ARP and pings. In a dual-stack district they solicit a router once
+they have a lease, and form an address from its advertisement.
+
+The timings of each `make` are read from Android's and Apple's published source, and
+no real phone was measured.
+
+| | `plain` | `android` | `apple` |
+|---|---|---|---|
+| Goes on to DISCOVER if INIT-REBOOT has no answer for | 5 to 10 s | 5 s | 7 to 10 s, unless the gateway answers ARP: that alone restores its address |
+| Retries at most | 64 s apart | 512 s apart | 8 s apart, but renewals 60 s |
+| ARP requests to the gateway after a roam | 1 | 8 in 6 s, then INIT-REBOOT | 6 in 1.26 s, then INIT-REBOOT |
+| Also | | Rapid commit. It takes any lease to last at least 60 s. | No rapid commit. After a NAK it finishes its ARP requests first. |
+
+A `linux` phone is a `plain` one, but for what the radio tests show of Linux. At a
+roam it forgets the gateway's MAC address and sends nothing, and asks for it only a second later.
+
+A phone that is dark, asleep or at a router with no power holds its DHCP messages, and its greeting to the gateway, until it can send. After a
+deauthentication it associates again in 0.1 to 0.9 s, and after its router starts in 0.1 to 0.5 s. Access points
+bridge nothing between phones.
+
+**The district** is 6 km by 0.6 km, and keeps that density and proportion at other sizes. Ten piers stick out from the
+waterfront, and four canals cut the strip, with two bridges each. The mean degree is 6, and it is 35 to 60 hops across.
+4% of the routers are rooftops, with extra links of up to 600 m, and 2% are uplinks. Delays are 1 to 4 ms. Four links in
+five lose 1 to 10% of attempts and the rest 20 to 30%, drawn separately for each direction.
+
+**Phones** gather at squares, and the busiest router has about seven times the mean, or over 300. They stay so spread
+as they walk. 99% of roams go one or two hops, and 1% go anywhere. One in twenty is followed by one to three moves back
+and forth, 0.1 to 3 s apart. All roams are silent. The phones of a router that loses power move on within 0.3 to 5 s.
+
+**Flows** exist to measure `reroute_ms`. `day`, `storm` and `demo` have up to 12 for most of the run, and a 4 s flow
+across each router that fails or returns. `day` also has one across each link that is cut.
+
 ## What the lab got wrong
 
 - The warm-up waited for location changes to stop. Every renewal repeats a location, so with 60,000 residents it

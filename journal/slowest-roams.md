@@ -69,3 +69,12 @@ Asking the scheduler for slices of 0.1 ms left the wait at 0.42 ms, in a run tha
 
 In `rush` and `crowd`, the slow near roams have three causes, none of which is mended. A toll sends a roam of two hops round by five to eight, often by another way in each direction.
 A notice waits behind a download's frame and its retries. Or it is lost, and repeated after 30 ms. Far roams alone use 11 to 13 of the 20 places in `crowd --routers 300`.
+
+## The limits on early word
+
+The new router also sends a notice to its best border if the old router is out of reach, is over five hops away, or has not answered in 30 ms.
+It does that once a second at most, after a burst of four. The counter is `borders_told`.
+
+A follower wishes again if the flood brings a location first. It follows none to a router that is over 12 hops away. A link carries 50 frames of such locations a second, and beyond that they wait and share one. `lost_routers_followed` counts the following.
+
+Nothing for a follower, for a border or sent ahead crosses a link on which control already takes 13%. The flood then brings the location.

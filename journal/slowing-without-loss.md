@@ -80,3 +80,12 @@ Windows take away the drops that raised a link's cost, so we expected to need a 
   With 1% loss on 2 Mbit/s, one run of 18 s on real daemons had 24 timeouts, 1 fast recovery and 1,330 kbit/s. They are now left alone, which gave 2, 27 and 1,770.
 
 The lab's TCP had counted segments on the wire, and ignored the window. It now sends bytes' numbers and a scaled window, which grows from 64 kB as Linux's does.
+
+## What the window does not slow
+
+These are slowed by marks and drops alone:
+
+- UDP, which includes QUIC; uploads; traffic between phones; and packets that ask for less than best effort.
+- Multipath TCP, and TCP with signed headers or without selective acknowledgements (SACK).
+- A connection whose handshake the border's present daemon did not see, or which it has forgotten. It keeps the 16,384 that were used last.
+- A phone whose share is over 10 Mbit/s.

@@ -15,7 +15,7 @@ lab was given scenarios from a generator that knew only the file format.
 | ARP | Quotations of RFC 5227 | Its §2.5 is from memory. |
 | IPv6 | RFC 4861 §6.2 and quotations of §7.1.1, RFC 8106 §5, RFC 8273 | RFC 4862 §5.5.3 is from notes. |
 
-Departures that stay are in [docs/babel.md](../docs/babel.md) and [docs/phones.md](../docs/phones.md), with reasons.
+Departures that stay are [below](#departures-from-babels-rfcs) and in [docs/phones.md](../docs/phones.md), with reasons.
 
 ## What was wrong in the protocols
 
@@ -82,3 +82,22 @@ flows, slow and very slow links, 70-hop lines, 50% loss and delays over 40 ms. A
   probes take no account of the rate.
 - Links lose 30% or more of their frames after retries. Ten routers may not confirm within 4 s, so leases stay tentative.
 - A path takes most of a second. The deadlines do not stretch, and a clone more than 0.4 s away is not reported.
+
+## Departures from Babel's RFCs
+
+| RFC | tidemesh | Why |
+|---|---|---|
+| 8966 §4: no packet larger than the interface's MTU | Up to 1,280 bytes on any interface, with up to two HMAC or three BLAKE2s keys. More keys add their MACs, and padded packets take up to 1,500. The kernel fragments what does not fit. | A message never spans packets. |
+| 8966 §4.2: a trailer that is not understood is ignored | A router with no key drops packets that have a trailer. | It can then say that the neighbour uses a key. |
+| 8966 §4.6.9: an IPv4 update needs an IPv4 next hop | The sender's link-local address is used, whatever is named. | Mesh interfaces have no IPv4 address. |
+| 8966 §3.8.2.3: ask for a route before it expires | It expires after 3.5 intervals. | Only stock neighbours' routes expire. |
+| 8967 §4.3.1.1: one challenge in 300 ms, each with a new nonce | One in 100 ms, with the same nonce for 5 s | A lost challenge would slow a link's start, and a new nonce would void replies on their way. |
+| 9467 §3.2: a challenge reply opens the window behind it | Packets older than the reply are dropped. | Nothing shows that they are fresh. |
+
+- Stock neighbours get a refresh every 16 s, or every second for each 200 prefixes if that is longer, up to 10 minutes.
+  They are told to expect a Hello each second.
+- A stock neighbour is asked for 100 more seqnos at a time, since babeld drops a longer step. Nor does babeld ask a source that is over 100 behind, so a border keeps the default route's seqno on its disk.
+
+A link-local address need be unique only on its link. A router that hears one of its own addresses as a sender's puts its Identity in
+every Hello from that address, and knows its own packets by that. Another router with this one's address on the same link is
+listed as `has this router's link-local address`, and counted in `babel_same_address`.

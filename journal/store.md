@@ -31,3 +31,7 @@ torn by the simulator at any byte.
 - The first write after a start replaces the file. That is simpler than finding where a torn tail begins. It appends only if that fails.
 
 [store-framing.md](store-framing.md) covers the checksums.
+
+## When the file is written
+
+Requests that arrive together share a sync. Other routers' claims in its arc ride with the next write, and wait 30 s at most; endings wait 5 s, and the lease of a phone that has arrived 0.25 s, unless the file has it. A write that takes 2 s shows in `status`. One that takes 5 s has failed, or 10 s if it replaces the file, which takes two syncs. So does each save until the disk answers. A record whose write failed is dropped, and the file is tried again every 10 s. The file is replaced atomically at the first write after a start or a failure, when the ring changes, and when most of it is spent. If that fails, as with no room for a second copy, what is new is appended instead, `disk_cramped` says so, and the next write tries again.

@@ -59,3 +59,11 @@ On a line of 50 routers two clones traded the route for 1.2 s, and packets chase
 
 That uncovered an older fault. A router that had given way, and whose phone then slept, lost the contest even with the later sighting. And clones that ask for the gateway twice a second
 seem to arrive each time, so on slow routers neither ever gave way (5 of 20 full audits). A phone that hovers arrives too, but it does not answer at the router that it has just left. Three such answers now mark a clone.
+
+## The cases at the edge
+
+- A phone that has a lost lease beside a won one, and ignores probes at both for 0.7 s, is deauthenticated so that it asks for one. If it comes back silent, the gaps double from 3 s to 24 s.
+- A phone that sends from an address that it does not win has 0.7 s to answer a probe from one that it does, since one packet may be a stray.
+- A sleeper is told the prefix of its only lease, but one with several is told none until it wakes. A router that is starting withdraws no prefix until it is ready.
+- A phone that has shown IPv6 and no IPv4 has no DHCP to go back to. It claims a free prefix by greeting the gateway from it. If the prefix is taken and the phone has
+  another lease, an advertisement moves it there, with no deauthentication.

@@ -41,7 +41,7 @@ IPv4 uses option 158, and IPv6 option 0x1e, alone in a first Destination Options
 | Bytes | Field |
 |---|---|
 | 4 | Framing. In IPv4: type, length and two zeros. In IPv6: next header, length, type and length. |
-| 1 | Flags: whether the router is an exit (1 bit), the path's label (2 bits), and [two more](../docs/forwarding.md#the-wrapping). The rest are zero, and ignored. |
+| 1 | Flags: whether the router is an exit (1 bit), the path's label (2 bits), and [two more](../docs/wire.md#wrapped-packets). The rest are zero, and ignored. |
 | 3 | A router, by the lasting part of its id: the exit, or else the phone's anchor |
 | 4 | With a detour: the seqno and metric that the lost neighbour advertised for that router |
 | 4 | The version of the phone's location, or 0 toward an exit |
