@@ -18,7 +18,7 @@
 namespace tidemesh::lab::procs {
 namespace {
 
-// Slab memory for one entry, measured on x86-64 (docs/procs-engine.md).
+// Slab memory for one entry, measured on x86-64 (journal/procs-engine.md).
 constexpr uint64_t kRoute4Bytes = 130;
 constexpr uint64_t kRoute6Bytes = 490;
 constexpr uint64_t kNexthopBytes = 600;

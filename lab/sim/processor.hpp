@@ -6,8 +6,8 @@
 
 namespace tidemesh::lab {
 
-// What a daemon's work takes on a server core, in nanoseconds, its system calls included. docs/lab.md says
-// how these were fitted to real daemons.
+// What a daemon's work takes on a server core, in nanoseconds, its system calls included.
+// journal/loaded-lab.md says how these were fitted to real daemons.
 namespace cost {
 inline constexpr int64_t kTurn = 60'000;  // waking, polling the router, and going back to sleep
 inline constexpr int64_t kInput = 8'000;

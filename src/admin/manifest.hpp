@@ -3,7 +3,7 @@
 #include "base/signature.hpp"
 #include "core/messages.hpp"
 
-// What the operator signs of a bundle. docs/updates.md has the format.
+// What the operator signs of a bundle. docs/wire.md has the format.
 namespace tidemesh::admin {
 
 // A bundle's body is a chain: each block ends with the digest of the next, and the manifest has the first's.

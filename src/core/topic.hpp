@@ -4,7 +4,7 @@
 
 namespace tidemesh {
 
-// The first byte of a message between routers. docs/table.md lists the formats.
+// The first byte of a message between routers. docs/wire.md has the formats.
 enum class Topic : uint8_t {
   // Between the mesh layers of neighbours.
   batch = 16,
@@ -56,7 +56,7 @@ enum class Topic : uint8_t {
   orphans,
   orphans_heard,
   scout,
-  // The operator's; docs/admin.md lists their formats.
+  // The operator's.
   parcel = 96,
   receipt,
   introduction,

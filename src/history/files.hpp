@@ -42,7 +42,7 @@ struct HistoryFile {
             const std::function<void(WallTime until, bool sound)>& on_seal) const;
 };
 
-// The history on disk, in the format of docs/admin.md. Each file is named by its first moment and stands by
+// The history on disk, in the format of docs/wire.md. Each file is named by its first moment and stands by
 // itself, so old ones can simply be removed. All of this waits for the disk.
 class HistoryFiles {
  public:

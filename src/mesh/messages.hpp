@@ -3,7 +3,7 @@
 #include "core/messages.hpp"
 #include "mesh/wire.hpp"
 
-// What the mesh layers of two neighbours say to each other. docs/mesh.md explains each.
+// What the mesh layers of two neighbours say to each other. docs/mesh.md has the rules.
 namespace tidemesh::mesh {
 
 struct Batch {

@@ -8,7 +8,7 @@
 #include "core/feasibility.hpp"
 #include "core/host.hpp"
 
-// The entries of batches and pages. docs/mesh.md gives their layout.
+// The entries of batches and pages. docs/wire.md gives their layout.
 namespace tidemesh::mesh {
 
 using babel::Distance;

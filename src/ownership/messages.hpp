@@ -3,7 +3,7 @@
 #include "core/messages.hpp"
 #include "table/claim.hpp"
 
-// What routers say to each other about who may have an address. docs/leases.md lists the formats.
+// What routers say to each other about who may have an address. docs/leases.md has the rules.
 namespace tidemesh::ownership {
 
 using table::Claim;

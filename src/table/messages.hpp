@@ -3,7 +3,7 @@
 #include "core/messages.hpp"
 #include "table/lane.hpp"
 
-// What the tables of two neighbours say to each other. docs/table.md explains each. An anchor is always that
+// What the tables of two neighbours say to each other. docs/table.md has the rules. An anchor is always that
 // of the router that is asked, which is the one that answers.
 namespace tidemesh::table {
 

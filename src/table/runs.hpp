@@ -3,7 +3,7 @@
 #include "table/codec.hpp"
 #include "table/log.hpp"
 
-// Runs of many logs, as one stream of bits. docs/table.md gives the format.
+// Runs of many logs, as one stream of bits. docs/wire.md gives the format.
 namespace tidemesh::table {
 
 // What the writer and the reader of one message both expect next.

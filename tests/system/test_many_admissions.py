@@ -23,7 +23,7 @@ def checked(start: bytes) -> bytes:
 
 
 def file_of_admissions() -> bytes:
-    """In the form that docs/records.md gives. Their ends are spread over a day."""
+    """In the form that docs/wire.md gives. Their ends are spread over a day."""
     draw = random.Random(1)
     phones = sorted(draw.getrandbits(48) & ~(3 << 40) | 2 << 40 for _ in range(ADMISSIONS - 1))
     phones.append(int(LAST_PHONE.replace(":", ""), 16))

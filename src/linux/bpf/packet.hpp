@@ -10,7 +10,7 @@
 
 namespace tidemesh::bpf {
 
-// Sends a packet somewhere that its destination does not say. docs/forwarding.md has the format.
+// Sends a packet somewhere that its destination does not say. docs/wire.md has the format.
 struct Wrapping {
   // Flags beside kExit.
   static constexpr __u32 kGuess = 0x08 << 24;
