@@ -118,7 +118,7 @@ up 50 s later, and all three `day` runs broke even without the bad links. Such a
 ## The map at full size
 
 Until then the map had drawn 1,200 routers only from made-up rows. On 1,200 real daemons it showed a fault that those could not. The far side of a split had never been asked for its
-positions, so 550 routers stood in one row, three times as wide as the district. They now wrap within its width. [The manual](../docs/operating.md#the-live-map) has a picture from a later run.
+positions, so 550 routers stood in one row, three times as wide as the district. They now wrap within its width. `docs/images/live-map.png` at 81da8e1 is from a later run.
 
 ## What a survey costs
 
