@@ -12,8 +12,8 @@ namespace tidemesh::admin {
 // it, so the rows share frames and compress together.
 class Echo {
  public:
-  static constexpr size_t kMaxWaves = 128;              // at once; a router gives no rows to another
-  static constexpr size_t kMaxRows = 16 * kMaxAnchors;  // held for all of them
+  static constexpr size_t kMaxWaves = 128;             // at once; a router gives no rows to another
+  static constexpr size_t kMaxRows = 8 * kMaxAnchors;  // held for all of them
 
   struct Question {
     static constexpr Topic kTopic = Topic::question;

@@ -17,7 +17,8 @@ using InterfaceId = uint32_t;
 // This router's small number for another router, the anchor of the host routes to the phones there.
 using Anchor = uint16_t;
 inline constexpr Anchor kSelf = 0;
-inline constexpr size_t kMaxAnchors = 16384;
+// Each run of a router has one, which outlives it by a little over a lease.
+inline constexpr size_t kMaxAnchors = 32768;
 
 struct NextHop {
   InterfaceId interface = 0;

@@ -8,7 +8,8 @@ constexpr Duration kLookEvery = 1s;
 constexpr Duration kWriteEvery = 10s;
 constexpr uint32_t kAddressesAtOnce = 4096;
 // A disk that falls further behind loses it all.
-constexpr size_t kMostUnwritten = 1 << 19;  // lines
+// Lines, beyond those with which a file may begin: two for each lease.
+constexpr size_t kMostUnwritten = 1 << 19;
 // A shorter pause, or time behind a neighbour, only delays news.
 constexpr Duration kShortestGap = 2s;
 // A lease that is older than this when it is first heard of has its age noted.
@@ -49,7 +50,7 @@ Time Recorder::poll(Time now, WallTime wall) {
   if (listed_ < pool_.size()) list_more(now);
   if (now >= look_at_) look_round(now);
   for (const Ipv4 address : std::exchange(touched_, {})) update(address, source_.leases(address, 1), now);
-  if (unwritten_ > kMostUnwritten) on_lost();
+  if (unwritten_ > kMostUnwritten + 2 * known_.size()) on_lost();
   return listed_ < pool_.size() ? now : look_at_;
 }
 

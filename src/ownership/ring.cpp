@@ -38,11 +38,17 @@ bool Ring::on_route(RouterId id, bool in_reach, Time now) {
   const bool ran_on = back && (seats_of(id.hardware())[0].id == id ||
                                seats_of(id.hardware())[0].id == RouterId::first_of(id.hardware()));
   const Time came = back || !seated(id.hardware()) ? now : std::min(seats_of(id.hardware())[0].came, now);
-  std::erase_if(seats_, [&](const Seat& seat) {
-    return seat.id == id || (seat.id.hardware() == id.hardware() && !seat.in_reach());
-  });
-  if (in_reach || seats_of(id.hardware()).empty())
-    insert({point_of(id.hardware()), id, in_reach ? kNever : now, back ? now : Time::min(), came});
+  const auto first = seats_.begin() + (seats_of(id.hardware()).data() - seats_.data());
+  const auto end = first + std::ssize(seats_of(id.hardware()));
+  const auto outdated = [&](const Seat& seat) { return seat.id == id || !seat.in_reach(); };
+  const Seat fresh{point_of(id.hardware()), id, in_reach ? kNever : now, back ? now : Time::min(), came};
+  // A split or a merge changes thousands of seats at once, which must not each move all the others.
+  if (end - first == 1 && outdated(*first)) {
+    *first = fresh;
+    return ran_on;
+  }
+  seats_.erase(std::remove_if(first, end, outdated), end);
+  if (in_reach || seats_of(id.hardware()).empty()) insert(fresh);
   return ran_on;
 }
 

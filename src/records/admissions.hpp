@@ -6,7 +6,7 @@
 namespace tidemesh::records {
 
 // No more phones are admitted at a router that has this many records of them. A merge may bring more.
-inline constexpr size_t kMostAdmissions = 300'000;
+inline constexpr size_t kMostAdmissions = 750'000;
 inline constexpr Seconds kLongestAdmission = 366 * 24h;
 
 inline Name admission_of(Mac phone) { return {Kind::admission, phone.number()}; }

@@ -5,7 +5,7 @@
 // The file of the lasting records. They are few and seldom change, so it is replaced whole.
 namespace tidemesh::records {
 
-inline constexpr size_t kLargestNoticesFile = 8 << 20;
+inline constexpr size_t kLargestNoticesFile = 16 << 20;
 
 Buffer notices_file(const RecordSet& records);
 // What one holds, in any released form. Nothing if it is damaged.

@@ -33,8 +33,8 @@ class RecordSet {
   static constexpr std::array<Amount, share_count> kMost{{{16384, 1 << 20},
                                                           {2048, 128 << 10},
                                                           {8192, 1280 << 10},
-                                                          {400'000, 1 << 20},
-                                                          {16384, 2560 << 10},
+                                                          {1'000'000, 2560 << 10},
+                                                          {32768, 5 << 20},
                                                           {8192, 512 << 10}}};
 
   // Two sets are compared slot by slot. Records that were made at about the same time end at about the same

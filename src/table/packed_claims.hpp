@@ -49,9 +49,9 @@ class PackedClaims {
 
   struct Slot {
     uint64_t phone : 48;
-    uint64_t origin : 14;
-    uint64_t lane : 2;
+    uint64_t origin : 16;
 
+    uint64_t lane : 2;
     uint64_t until : kTimeBits;
     uint64_t next : 20;  // the next address in its phone's chain; the pool's first is nobody's, and ends it
     uint64_t state : 3;
@@ -62,7 +62,7 @@ class PackedClaims {
     uint64_t held : 20;  // ticks from the generation to the renewal
     uint64_t nonce : Claim::kNonceBits;
   };
-  static_assert(sizeof(Slot) == 24 && kMaxAnchors <= 1 << 14 && Pool::kMaxSize <= 1 << 20);
+  static_assert(sizeof(Slot) == 24 && kMaxAnchors <= 1 << 16 && Pool::kMaxSize <= 1 << 20);
 
   // For what few records have.
   struct Rider {

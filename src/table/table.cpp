@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kSweepInterval = 500ms;
 constexpr size_t kClaimSweepParts = 16;
 constexpr size_t kOriginsPerSweep = 3;
+// More origins than this share the time that so many take, since a dead run is forgotten only after some
+// rounds.
+constexpr size_t kOriginsInLongestRound = 1200;
 constexpr size_t kEntriesAtOnce = 128;
 
 // A location can come before its lease, by as long as a merge takes.
@@ -325,7 +328,8 @@ size_t Table::origins_in_a_round() const { return std::max<size_t>(origins(), 25
 // A router that has freed one, or has never been sent it, may have an older one. So it is first retired for a
 // whole round, in which every other router retires both.
 void Table::sweep_locations(Anchor origin) {
-  const Duration round = kSweepInterval * static_cast<int>(origins_in_a_round() / kOriginsPerSweep + 1);
+  const size_t sweeps = std::min(origins_in_a_round(), kOriginsInLongestRound) / kOriginsPerSweep + 1;
+  const Duration round = kSweepInterval * static_cast<int>(sweeps);
   for (const Move& move : moves_after(origin, 0)) {
     const Location last = location(move.address);
     if (!abandoned(last)) continue;
@@ -342,7 +346,9 @@ void Table::sweep_locations(Anchor origin) {
 Time Table::poll() {
   if (!take_chore(context_.now, next_sweep_, kSweepInterval)) return next_sweep_;
   for (const Claim& record : claims_.sweep(context_.now, kClaimSweepParts)) observer_.on_claim_freed(record);
-  for (size_t i = 0; i < kOriginsPerSweep; ++i) {
+  const size_t count =
+      std::max(kOriginsPerSweep, (origins() * kOriginsPerSweep - 1) / kOriginsInLongestRound + 1);
+  for (size_t i = 0; i < count; ++i) {
     swept_origin_ = (swept_origin_ + 1) % origins_in_a_round();
     if (swept_origin_ >= origins()) continue;
     const auto origin = static_cast<Anchor>(swept_origin_);

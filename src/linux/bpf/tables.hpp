@@ -14,7 +14,7 @@ namespace tidemesh::bpf {
 
 inline constexpr __u32 kMeshInterfaces = 255;
 inline constexpr __u32 kHops = 256;
-inline constexpr __u32 kAnchors = 16384;
+inline constexpr __u32 kAnchors = 32768;
 inline constexpr __u32 kPhones = 8192;
 // Twice as many fit in hostapd's send buffer.
 inline constexpr __u32 kUnreadReports = 100;

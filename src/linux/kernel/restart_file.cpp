@@ -12,7 +12,7 @@ namespace {
 
 // Of the file's layout, and of what one daemon's programs expect of the last one's. Every version
 // begins with the same header and deliveries.
-constexpr uint32_t kVersion = 3;
+constexpr uint32_t kVersion = 4;
 constexpr std::string_view kIdMark = "tidemesh router ";
 constexpr std::string_view kFormerMark = " after ";
 
@@ -85,9 +85,9 @@ void RestartFile::read_last(const std::string& hub_alias) {
     if (each.address != Ipv4{}) last.delivered[each.address] = each.phone;
     if (each.in_use != 0) last.in_use.insert(each.address);
   }
+  last.paces = read_up_to<Preserved::Pace>(file, bpf::kHops);
   for (const Preserved::Source& source : read_up_to<Preserved::Source>(file, kMaxAnchors))
     last.routers.push_back(source.id.value != 0 ? source : Preserved::Source{});
-  last.paces = read_up_to<Preserved::Pace>(file, bpf::kHops);
   if (last.routers.empty() || last.routers.front().distance.retraction()) return;
   // The count makes this daemon's id, which no later one may have.
   if (pwrite(file.get(), &header_, sizeof header_, 0) != sizeof header_) return;

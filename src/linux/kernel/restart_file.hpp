@@ -39,8 +39,8 @@ class RestartFile {
   void poll(Time now);
 
  private:
-  // The file holds this, a Delivery for each place, a Preserved::Source for each anchor, and a
-  // Preserved::Pace for each neighbour. What was never written reads as zeros.
+  // The file holds this, a Delivery for each place, a Preserved::Pace for each neighbour, and a
+  // Preserved::Source for each anchor. What was never written reads as zeros.
   struct Header {
     uint32_t version = 0;
     uint32_t restarts = 0;
@@ -54,8 +54,8 @@ class RestartFile {
     Mac phone;
     uint16_t in_use = 0;
   };
-  static constexpr size_t kSourcesAt = sizeof(Header) + bpf::kPhones * sizeof(Delivery);
-  static constexpr size_t kPacesAt = kSourcesAt + kMaxAnchors * sizeof(Preserved::Source);
+  static constexpr size_t kPacesAt = sizeof(Header) + bpf::kPhones * sizeof(Delivery);
+  static constexpr size_t kSourcesAt = kPacesAt + bpf::kHops * sizeof(Preserved::Pace);
   static constexpr uint32_t kNoId = UINT32_MAX;
 
   void read_last(const std::string& hub_alias);

@@ -158,5 +158,19 @@ TEST(SealedKey, OfTwoWithOneVersionEveryRouterGetsTheSame) {
   EXPECT_EQ(keys.size(), 1U);
 }
 
+TEST(Members, TenThousandRoutersCanEachBeSentANewKey) {
+  LoneSet router;
+  Record sealed = signed_with(kOperator, sealed_for(0, {1, {2}}));
+  Record member =
+      signed_with(kOperator, records::member_record(0, {.name = std::string(kLongestName, 'x')}, 1));
+  for (uint32_t id = 0; id < 10'000; ++id) {
+    for (Record* record : {&member, &sealed}) {
+      record->name.subject = id;
+      ASSERT_TRUE(router.set.merge(*record)) << id;
+    }
+  }
+  EXPECT_LT(notices_file(router.set).size(), records::kLargestNoticesFile);
+}
+
 }  // namespace
 }  // namespace tidemesh::test

@@ -407,5 +407,24 @@ TEST_F(HistoryTest, ReadsACrowdThatFillsManyBlocks) {
   EXPECT_THROW(ask(kAnn, times[0], times[0]), std::length_error);
 }
 
+TEST(Recorder, WritesEveryLeaseOfACity) {
+  constexpr uint32_t kLeases = 300'000;
+  const Pool pool{*parse_prefix("100.64.0.0/13")};
+  const auto leases = [&](Ipv4 first, uint32_t count) {
+    std::vector<Recorder::Lease> found;
+    for (uint32_t index = pool.index(first); index < std::min(pool.index(first) + count, kLeases); ++index)
+      found.push_back({pool.at(index), Mac::of(index), true, 30min, 30min});
+    return found;
+  };
+  const auto yes = [] { return true; };
+  Recorder recorder(pool, {leases, [](Ipv4) { return false; }, [] { return Reach{}; }, yes, yes});
+  const Time now(1h);
+  while (recorder.poll(now, kNoon) == now) {
+  }
+  const std::vector<HistoryFiles::Batch> batches = recorder.take(now);
+  ASSERT_EQ(batches.size(), 1U);
+  EXPECT_GE(std::ranges::count(batches[0].lines, '\n'), kLeases);
+}
+
 }  // namespace
 }  // namespace tidemesh::shell

@@ -67,7 +67,7 @@ TEST(Entries, ComeOutOfTheirGroupsWithEachChangeBeforeItsBounds) {
 TEST(Entries, AreRefusedIfAGroupIsMalformed) {
   ASSERT_EQ(decode(Buffer{1, 2, 1, 0b10100000}).size(), 3);
   EXPECT_FALSE(read_entries(Buffer{1, 2, 1, 0b10000001})) << "half a step";
-  EXPECT_FALSE(read_entries(Buffer{1, 2, 4, 0, 2, 0, 0})) << "beyond the last anchor";
+  EXPECT_FALSE(read_entries(Buffer{1, 2, 4, 0, 1, 0, 0})) << "beyond the last anchor";
   EXPECT_FALSE(read_entries(Buffer{1, 99, 0})) << "no such kind";
 }
 

@@ -448,6 +448,19 @@ TEST(Table, ALocationWaitsALeaseLengthForItsClaim) {
   EXPECT_FALSE(cut_off.table.location(host.address(0)).known());
 }
 
+TEST(Table, ThreeRunsOfEachOfTenThousandRoutersFitAndAreOverSoonAfterALease) {
+  constexpr Anchor kRuns = 30'000;
+  Replica replica;
+  for (Anchor run = 1; run <= kRuns; ++run) {
+    const Claim claim = test::grant(replica.table, replica.context.now, Mac::of(run), replica.address(run));
+    replica.table.append(run, {kGrants, 0, 1, {{.seq = 1, .address = claim.address, .claim = claim}}});
+    replica.table.append({claim.address, claim.renewed, run, 1});
+  }
+  EXPECT_TRUE(replica.table.claims().find(replica.address(kRuns), {kRuns, kGrants}, 1));
+  replica.run(1h + 12min);
+  for (Anchor run = 1; run <= kRuns; ++run) ASSERT_FALSE(replica.table.has_records(run)) << run;
+}
+
 TEST(Table, AFreedLocationIsNotPassedOnWhenAnOlderOneComes) {
   Replica host;
   host.run(10s);
