@@ -19,6 +19,11 @@ namespace tidemesh::lab {
 namespace procs {
 namespace {
 
+void show_letters(const Span& span) {
+  fmt::print(stderr, "letters from other machines: {}, late by {:.2f} ms at p99 and {:.1f} ms at most\n",
+             span.letters, span.late_p99 / 1.0ms, span.late_max / 1.0ms);
+}
+
 // Joins the World to the threads: a Carrier for each shard, and a Caretaker for each router.
 class ProcsEngine : public Engine {
  public:
@@ -305,6 +310,7 @@ span::Share ProcsEngine::take_share() {
   fmt::print(stderr, "lab: {:.2f} cores, {:.0f} frames a second, lag p99 {:.2f} ms and max {:.1f} ms\n",
              carrying / span, lag.frames() / span.count(), share.lag.p99 / 1.0ms, share.lag.max / 1.0ms);
   show_worst_seconds();
+  if (party_ != nullptr) show_letters(party_->courier().measured());
   return share;
 }
 

@@ -15,9 +15,11 @@ using procs::monotonic_now;
 
 constexpr std::array<uint8_t, 4> kMagic{'t', 'm', 'l', 'b'};
 constexpr Duration kTick = 200us;
-constexpr Duration kHeartbeat = 20ms;
+// Every machine hears it from every other, and there may be over a hundred.
+constexpr Duration kHeartbeat = 100ms;
 constexpr Duration kReceiptDelay = 4ms;
-constexpr Duration kSlew = 10us;  // for each heartbeat
+constexpr Duration kSlewInterval = 20ms;
+constexpr Duration kSlew = 10us;  // in each of those
 constexpr Duration kNotice = 1s;  // for the others to measure their clocks, and to hear of the start
 constexpr int kSocketBytes = 16 << 20;
 constexpr int kReadsPerTick = 256;
@@ -123,10 +125,14 @@ void Courier::send(const Letter& letter) {
   if (const auto* begin = std::get_if<letters::Begin>(&letter.body)) origin_ = begin->origin;
   Packer out;
   pack_letter(out, letter);
+  // The warm-up has thousands of these a second, and each would take a datagram to every machine.
+  const bool can_wait = origin_.load() == kNever && (std::holds_alternative<letters::Address>(letter.body) ||
+                                                     std::holds_alternative<letters::Progress>(letter.body));
+  const Time leave_by = can_wait ? monotonic_now() + kHeartbeat : Time{};
   const std::lock_guard lock(mutex_);
   for (uint32_t machine = 0; machine < peers_.size(); ++machine) {
     if (letter.to == kNone ? machine == roster_.own() : machine != machine_of_[letter.to]) continue;
-    if (!peers_[machine].lane.write(out.bytes()))
+    if (!peers_[machine].lane.write(out.bytes(), leave_by))
       throw procs::Void(fmt::format("{} has stopped taking frames", roster_.describe(machine)));
   }
 }
@@ -246,7 +252,7 @@ void Courier::open(Bytes parcel, Time now) {
 
 void Courier::keep_time(Time now) {
   Offset& offset = peers_[0].offset;
-  if (first_epoch_ == kNever || !offset.known() || now - slewed_ < kHeartbeat) return;
+  if (first_epoch_ == kNever || !offset.known() || now - slewed_ < kSlewInterval) return;
   slewed_ = now;
   offset.slew(now < epoch_.load() ? Duration::max() : kSlew);
   epoch_ = first_epoch_ - offset.value();

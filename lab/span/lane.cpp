@@ -4,14 +4,15 @@
 
 namespace tidemesh::lab::span {
 
-bool Lane::write(Bytes letter) {
+bool Lane::write(Bytes letter, Time leave_by) {
   if (waiting_.empty() || waiting_.back().sent != kNever ||
       waiting_.back().bytes.size() + letter.size() > kParcelBytes) {
     if (waiting_.size() == kMostWaiting) return false;
     waiting_.emplace_back();
   }
-  Buffer& bytes = waiting_.back().bytes;
-  bytes.insert(bytes.end(), letter.begin(), letter.end());
+  Waiting& last = waiting_.back();
+  last.bytes.insert(last.bytes.end(), letter.begin(), letter.end());
+  last.leave_by = std::min(last.leave_by, leave_by);
   return true;
 }
 
@@ -22,6 +23,8 @@ std::vector<Lane::Parcel> Lane::due(Time now) {
     if (parcel.sent != kNever) {
       if (now - parcel.sent < kPatience) continue;
       ++resent_;
+    } else if (place + 1 == waiting_.size() && now < parcel.leave_by) {
+      break;
     }
     parcel.sent = now;
     parcels.push_back({acknowledged_ + place, parcel.bytes});

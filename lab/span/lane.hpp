@@ -22,8 +22,8 @@ class Lane {
     Buffer bytes;
   };
 
-  // Gives false if too many parcels wait already.
-  bool write(Bytes letter);
+  // The letter waits for company until `leave_by`. Gives false if too many parcels wait already.
+  bool write(Bytes letter, Time leave_by = {});
   // Those to send now, for the first time or again.
   std::vector<Parcel> due(Time now);
   // The other end has every parcel before that one.
@@ -38,6 +38,7 @@ class Lane {
  private:
   struct Waiting {
     Buffer bytes;
+    Time leave_by = kNever;
     Time sent = kNever;
   };
 

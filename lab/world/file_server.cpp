@@ -24,8 +24,13 @@ void FileServer::on_wire(const Packet& packet, Bytes frame) {
   const uint32_t download = download_of(plan, packet);
   if (download == kNone) return;
   const Step& step = plan.scenario.steps[plan.downloads[download]];
-  site_.post(plan.keeper(step.phone, step.t), site_.shard().now() + kDelay,
-             letters::ToServer{site_.index(), {frame.begin(), frame.end()}});
+  cross_internet(plan.keeper(step.phone, step.t),
+                 letters::ToServer{site_.index(), {frame.begin(), frame.end()}});
+}
+
+void FileServer::cross_internet(RouterIndex to, Letter::Body body) {
+  const Shard& shard = site_.shard();
+  site_.post(to, shard.now() + std::max(kDelay, shard.plan().notice(site_.index(), to)), std::move(body));
 }
 
 void FileServer::on(const letters::ToServer& letter) {
@@ -110,8 +115,7 @@ bool FileServer::through_nat(const Transfer& transfer) const {
 void FileServer::send(const Transfer& transfer, Bytes segment) {
   Packet header = transfer.header;
   header.to = wire_mac(transfer.uplink);
-  site_.post(transfer.uplink, site_.shard().now() + kDelay,
-             letters::Frame{Port::wire, kNone, tcp_frame(header, segment)});
+  cross_internet(transfer.uplink, letters::Frame{Port::wire, kNone, tcp_frame(header, segment)});
 }
 
 void FileServer::on(const letters::ServerWake& wake) {

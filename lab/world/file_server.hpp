@@ -15,7 +15,7 @@ class Site;
 // there. That router's power has no bearing on it.
 class FileServer {
  public:
-  // Each way, between the host and any uplink.
+  // Each way, between the host and any uplink of its district. Other districts are a trunk's delay away.
   static constexpr Duration kDelay = 15ms;
 
   explicit FileServer(Site& site) : site_(site) {}
@@ -40,6 +40,7 @@ class FileServer {
   };
 
   bool through_nat(const Transfer& transfer) const;
+  void cross_internet(RouterIndex to, Letter::Body body);
   void send(const Transfer& transfer, Bytes segment);
   bool keeps_exit(uint32_t download, const Outside& from);
   void answer(uint32_t download, const tcp::Segment& segment);

@@ -35,6 +35,8 @@ class Phone : Stack::Listener {
 
   // Answers Site::wake_phone. Returns the router that should keep it next, if it has to move.
   std::optional<RouterIndex> wake();
+  // By when a phone that has to move must be there, to keep to its script.
+  Time idle_until() const { return std::min(associate_at_, next_step()); }
 
  private:
   friend struct Luggage;

@@ -39,6 +39,7 @@ struct Plan {
   // How far ahead the lab writes its own letters, such as a probe from afar. Another district may be on
   // another machine.
   Duration notice(RouterIndex from, RouterIndex to) const;
+  Duration notice_to_all() const { return notice_to_all_; }
   Duration end() const { return scenario.length + options.tail; }
   // Those that begin from time 0 to the end.
   size_t seconds() const { return std::chrono::ceil<Seconds>(end()).count(); }
@@ -72,6 +73,7 @@ struct Plan {
 
   std::vector<uint32_t> arrivals_;  // in each second
   std::vector<uint32_t> districts_;
+  Duration notice_to_all_;
 };
 
 }  // namespace tidemesh::lab

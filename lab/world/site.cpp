@@ -32,7 +32,8 @@ void Site::post(RouterIndex to, Time at, Letter::Body body) {
 }
 
 void Site::tell_conductor(letters::Progress progress) {
-  post(shard_.conductor_at(), shard_.now() + shard_.plan().lookahead, progress);
+  const RouterIndex conductor = shard_.conductor_at();
+  post(conductor, shard_.now() + shard_.plan().notice(index_, conductor), progress);
 }
 
 void Site::transmit(Port port, Bytes frame) {
@@ -190,7 +191,9 @@ void Site::on(letters::PhoneWake& wake) {
   if (phone == phones_.end()) return;
   const std::optional<RouterIndex> next = phone->second->wake();
   if (!next) return;
-  post(*next, shard_.now() + shard_.plan().lookahead, letters::Arrival{std::move(phone->second)});
+  const Time arrival = std::clamp(phone->second->idle_until(), shard_.now() + shard_.plan().lookahead,
+                                  shard_.now() + shard_.plan().notice(index_, *next));
+  post(*next, arrival, letters::Arrival{std::move(phone->second)});
   phones_.erase(phone);
 }
 

@@ -35,6 +35,21 @@ TEST(Lane, DeliversEverythingOnceAndInOrderThroughLossAndDisorder) {
   EXPECT_TRUE(here.due(Time{1h}).empty());
 }
 
+TEST(Lane, LettersThatCanWaitShareAParcelAndHoldUpNoOther) {
+  Lane lane;
+  const Buffer letter(20);
+  lane.write(letter, Time{100ms});
+  lane.write(letter, Time{150ms});
+  EXPECT_TRUE(lane.due(Time{99ms}).empty());
+  EXPECT_EQ(lane.due(Time{100ms}).at(0).bytes.size(), 40);
+  lane.write(letter, Time{200ms});
+  lane.write(letter);
+  EXPECT_EQ(lane.due(Time{101ms}).size(), 1);
+  lane.write(letter, Time{200ms});
+  lane.write(Buffer(Lane::kParcelBytes));
+  EXPECT_EQ(lane.due(Time{102ms}).size(), 2);
+}
+
 TEST(Lane, RefusesNumbersThatNoPeerCouldHaveSent) {
   Lane lane;
   EXPECT_THROW(lane.on_acknowledged(1), Malformed);

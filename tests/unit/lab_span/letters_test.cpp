@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "scenario/city.hpp"
 #include "scenario/generate.hpp"
 #include "sim/machines.hpp"
 #include "sim/table_watch.hpp"
@@ -31,9 +32,9 @@ class Worlds {
   }
 
   Record run() {
-    for (Time now; !worlds_[0].finished(0); now += worlds_[0].lookahead()) {
+    for (; !worlds_[0].finished(0); now_ += worlds_[0].lookahead()) {
       for (World& world : worlds_) {
-        for (uint32_t shard = 0; shard < world.shards(); ++shard) world.advance(shard, now);
+        for (uint32_t shard = 0; shard < world.shards(); ++shard) world.advance(shard, now_);
       }
     }
     std::vector<Log> logs;
@@ -51,9 +52,11 @@ class Worlds {
   const Plan& plan() const { return worlds_[0].plan(); }
 
   std::map<size_t, Buffer> largest;  // of each kind of letter that crossed
+  Duration least_notice = Duration::max();
 
  private:
   void send(uint32_t from, const Letter& letter) {
+    least_notice = std::min(least_notice, letter.at - now_);
     Packer out;
     pack_letter(out, letter);
     for (uint32_t machine = 0; machine < worlds_.size(); ++machine) {
@@ -69,6 +72,7 @@ class Worlds {
   TableWatch watch_{UINT32_MAX};
   Machines routers_;
   std::deque<World> worlds_;
+  Time now_;
 };
 
 TEST(Letters, ThreeWorldsMakeTheSameRecordAsOne) {
@@ -89,6 +93,20 @@ TEST(Letters, AnUploadGoesOnAsBeforeWhenItsPhoneChangesWorlds) {
   const Record record = Worlds(scenario, 3).run();
   EXPECT_TRUE(pack(record) == pack(Worlds(scenario, 1).run()));
   EXPECT_GT(record.deliveries.size(), 300);
+}
+
+TEST(Letters, EveryKindCrossesBetweenDistrictsWithATrunksNotice) {
+  Scenario scenario = line_scenario(4, R"({"t": 0, "do": "roam", "phone": 0, "to": 3}
+{"t": 1, "do": "download", "phone": 0, "seconds": 4}
+{"t": 1, "do": "flow", "phone": 0, "seconds": 4}
+{"t": 3, "do": "roam", "phone": 0, "to": 1})");
+  scenario.nat = true;
+  scenario.links[1].delay = kTrunkDelay;
+  scenario.length = 5s;
+  Worlds two(scenario, 2);
+  EXPECT_TRUE(pack(two.run()) == pack(Worlds(scenario, 1).run()));
+  EXPECT_EQ(two.largest.size(), 8U);
+  EXPECT_GE(two.least_notice, kTrunkDelay - two.plan().lookahead);  // the Worlds advance in such steps
 }
 
 // Whatever is not refused must be fit to use, which the sanitizers' build watches.
