@@ -7,3 +7,5 @@ On one machine of 32 cores, `storm` with 1,200 routers and NAT is always void, a
 1. Is a city's `storm` of 1,200 routers and 60,000 phones valid when its daemons have cores to spare, and does it then hold every promise? Ten machines of 8 cores should do.
    Must machines have whole districts for their letters to be on time? How much processor time does the burst at the cut take? That sizes the next.
 2. Do `storm` and `rush` hold with 5,000 routers and 250,000 phones, also when a machine is lost, and when all lose power?
+
+The first three runs left two more, for 20 and 40 machines. Is a run valid if each machine has whole districts, or if its cores never sleep? And how does the burst grow from 1,200 routers to 2,400?
