@@ -7,6 +7,7 @@ namespace {
 constexpr uint32_t kAddressesPerChain = 8;
 
 uint64_t milliseconds(Time time) { return time.time_since_epoch() / 1ms; }
+constexpr uint32_t kMillisecondsPerTick = Ticks(1) / 1ms;
 
 }  // namespace
 
@@ -21,38 +22,37 @@ PackedClaims::PackedClaims(const Pool& pool, Time now)
 
 PackedClaims::Slot PackedClaims::pack(const Logged& record) {
   const Claim& claim = record.claim;
-  return {.phone = claim.phone.number(),
-          .origin = record.log.origin,
-          .lane = record.log.lane,
-          .until = milliseconds(claim.until),
+  return {.phone_low = static_cast<uint32_t>(claim.phone.number()),
+          .phone_high = static_cast<uint32_t>(claim.phone.number() >> 32),
           .next = 0,
-          .state = static_cast<uint64_t>(claim.state),
-          .tag = record.seq,
-          .has_rider = 0,
+          .origin = record.log.origin,
+          .tag = record.seq % (1 << kTagBits),
+          .kind = 2 * record.log.lane + 8 * static_cast<uint32_t>(claim.state),
           .renewed = claim.renewed,
-          .held = claim.renewed - claim.generation,
+          .until = static_cast<uint32_t>(milliseconds(claim.until)) - claim.renewed * kMillisecondsPerTick,
+          .held = (claim.renewed - claim.generation) % (1 << kHeldBits),
           .nonce = claim.nonce};
 }
 
 Logged PackedClaims::unpack(uint32_t index, const Slot& slot, Stamp ended_at) const {
-  const uint64_t since_earliest = uint64_t{slot.until} - milliseconds(earliest_);
+  const uint64_t since_earliest = slot.until + slot.renewed * kMillisecondsPerTick - milliseconds(earliest_);
   return {
       .claim = {.until = Time(1ms * (milliseconds(earliest_) + since_earliest % (uint64_t{1} << kTimeBits))),
                 .address = {first_.value + index},
-                .generation = static_cast<Stamp>(slot.renewed - slot.held),
-                .renewed = static_cast<Stamp>(slot.renewed),
+                .generation = slot.renewed - slot.held,
+                .renewed = slot.renewed,
                 .ended_at = ended_at,
-                .phone = Mac::of(slot.phone),
-                .state = static_cast<Claim::State>(slot.state),
+                .phone = Mac::of(slot.phone()),
+                .state = slot.state(),
                 .nonce = static_cast<uint16_t>(slot.nonce),
                 .length = usual_length_},
-      .log = {static_cast<Anchor>(slot.origin), static_cast<Lane>(slot.lane)}};
+      .log = {static_cast<Anchor>(slot.origin), slot.lane()}};
 }
 
 Logged PackedClaims::unpack(uint32_t index, const Slot& slot) const {
   Logged record = unpack(index, slot, 0);
   if (record.claim.ended()) record.claim.ended_at = *endings_.find(index);
-  if (slot.has_rider) {
+  if (slot.has_rider()) {
     const Rider& rider = *riders_.find(index);
     record.claim.deadline = rider.deadline;
     record.claim.length = Claim::Length(rider.length);
@@ -62,16 +62,16 @@ Logged PackedClaims::unpack(uint32_t index, const Slot& slot) const {
 }
 
 std::optional<Claim> PackedClaims::find(uint32_t index, LogId log, Mark seq) const {
-  const Slot* slot = slots_.find(index);
-  const bool found = slot != nullptr && slot->origin == log.origin && slot->lane == log.lane &&
-                     slot->tag == seq % (1 << kTagBits);
+  const auto slot = slots_.find(index);
+  const bool found =
+      slot && slot->origin == log.origin && slot->lane() == log.lane && slot->tag == seq % (1 << kTagBits);
   return found ? std::optional(unpack(index, *slot).claim) : std::nullopt;
 }
 
 void PackedClaims::collect(Mac phone, ClaimList& found) const {
   for (uint32_t index = chains_[chain_of(phone)]; index != 0;) {
-    const Slot& slot = *slots_.find(index);
-    if (slot.phone == phone.number()) found.push_back(unpack(index, slot).claim);
+    const Slot slot = slots_.find(index).value();
+    if (slot.phone() == phone.number()) found.push_back(unpack(index, slot).claim);
     index = slot.next;
   }
 }
@@ -87,57 +87,58 @@ bool PackedClaims::put(const Logged& record) {
   unpacked.doubted = claim.doubted;
   if (index == 0 || claim.until < swept_ || unpacked != claim) return false;
 
-  const Slot* before = slots_.find(index);
-  if (before != nullptr && before->phone == packed.phone) {
+  const auto before = slots_.find(index);
+  if (before && before->phone() == packed.phone()) {
     packed.next = before->next;
   } else {
-    if (before != nullptr) unchain(index, *before);
-    packed.next = std::exchange(chains_[chain_of(packed.phone)], index);
+    if (before) unchain(index, *before);
+    packed.next = std::exchange(chains_[chain_of(packed.phone())], index);
   }
   if (claim.ended()) {
     endings_[index] = ended_at;
-  } else if (before != nullptr && static_cast<Claim::State>(before->state) > Claim::State::firm) {
+  } else if (before && before->state() > Claim::State::firm) {
     endings_.erase(index);
   }
-  packed.has_rider = before != nullptr && before->has_rider;
-  slots_[index] = packed;
-  set_rider(index, claim);
+  if (needs_rider(claim)) {
+    riders_[index] = {claim.deadline, claim.length.count(), claim.doubted};
+    ++packed.kind;
+  } else if (before && before->has_rider()) {
+    riders_.erase(index);
+  }
+  slots_.set(index, packed);
   return true;
 }
 
-void PackedClaims::set_rider(uint32_t index, const Claim& claim) {
+bool PackedClaims::needs_rider(const Claim& claim) {
   const bool ordinary = claim.firm() && claim.running() && claim.length > 0s;
   if (ordinary && usual_length_ == 0s) usual_length_ = claim.length;
-  const bool needed = !ordinary || claim.length != usual_length_;
-  Slot& slot = *slots_.find(index);
-  if (needed) {
-    riders_[index] = {claim.deadline, claim.length.count(), claim.doubted};
-  } else if (slot.has_rider) {
-    riders_.erase(index);
-  }
-  slot.has_rider = needed;
+  return !ordinary || claim.length != usual_length_;
 }
 
 void PackedClaims::unchain(uint32_t index, const Slot& slot) {
-  uint32_t& first = chains_[chain_of(slot.phone)];
+  uint32_t& first = chains_[chain_of(slot.phone())];
   if (first == index) {
     first = slot.next;
     return;
   }
-  Slot* earlier = slots_.find(first);
-  while (earlier->next != index) earlier = slots_.find(earlier->next);
-  earlier->next = slot.next;
+  uint32_t place = first;
+  Slot earlier = slots_.find(place).value();
+  while (earlier.next != index) earlier = slots_.find(place = earlier.next).value();
+  earlier.next = slot.next;
+  slots_.set(place, earlier);
 }
 
 void PackedClaims::set_life(uint32_t index, Time until) {
-  slots_.find(index)->until =
-      milliseconds(std::clamp<Time>(until, swept_, earliest_ + 1ms * ((1 << kTimeBits) - 1)));
+  Slot slot = slots_.find(index).value();
+  slot.until = milliseconds(std::clamp<Time>(until, swept_, earliest_ + 1ms * ((1 << kTimeBits) - 1))) -
+               slot.renewed * kMillisecondsPerTick;
+  slots_.set(index, slot);
 }
 
 void PackedClaims::erase(uint32_t index) {
-  unchain(index, *slots_.find(index));
-  if (slots_.find(index)->has_rider) riders_.erase(index);
+  unchain(index, slots_.find(index).value());
   slots_.erase(index);
+  riders_.erase(index);
   endings_.erase(index);
 }
 

@@ -2,7 +2,7 @@
 
 #include "table/claim.hpp"
 #include "table/lane.hpp"
-#include "table/sparse_array.hpp"
+#include "table/packed_rows.hpp"
 
 namespace tidemesh::table {
 
@@ -13,22 +13,22 @@ struct Logged {
   Mark seq = 0;
 };
 
-// At most one claim record for each address, in 24 bytes, found by address or by phone. Nearly all records
-// fit, and this is most of a router's memory. Of a record's `seq` it keeps only a tag, and gives back 0.
+// At most one claim record for each address, found by address or by phone. Nearly all records fit, and this
+// is most of a router's memory. Of a record's `seq` it keeps only a tag, and gives back 0.
 class PackedClaims {
  public:
   PackedClaims(const Pool& pool, Time now);
 
   std::optional<Logged> at(uint32_t index) const {
-    const Slot* slot = slots_.find(index);
-    return slot != nullptr ? std::optional(unpack(index, *slot)) : std::nullopt;
+    const auto slot = slots_.find(index);
+    return slot ? std::optional(unpack(index, *slot)) : std::nullopt;
   }
   // The address's record, if it is from that log and has the tag of `seq`.
   std::optional<Claim> find(uint32_t index, LogId log, Mark seq) const;
   void collect(Mac phone, ClaimList& found) const;
   template <typename Visit>
-  void for_each(size_t first_group, size_t count, Visit visit) const {
-    slots_.for_each(first_group, count,
+  void for_each(uint32_t first, uint32_t end, Visit visit) const {
+    slots_.for_each(first, end,
                     [&](uint32_t index, const Slot& slot) { visit(unpack(index, slot).claim); });
   }
 
@@ -46,23 +46,25 @@ class PackedClaims {
  private:
   static constexpr int kTimeBits = 30;  // of milliseconds
   static constexpr int kTagBits = 7;
+  static constexpr int kHeldBits = 20;
 
   struct Slot {
-    uint64_t phone : 48;
-    uint64_t origin : 16;
+    uint32_t phone_low;
+    uint32_t phone_high;
+    uint32_t next;  // the next address in its phone's chain; the pool's first is nobody's, and ends it
+    uint32_t origin;
+    uint32_t tag;
+    uint32_t kind;  // from the lowest bit: whether it has a rider, its lane, its state
+    uint32_t renewed;
+    uint32_t until;  // less `renewed`, which leaves nearly the same for all
+    uint32_t held;   // ticks from the generation to the renewal
+    uint32_t nonce;
 
-    uint64_t lane : 2;
-    uint64_t until : kTimeBits;
-    uint64_t next : 20;  // the next address in its phone's chain; the pool's first is nobody's, and ends it
-    uint64_t state : 3;
-    uint64_t tag : kTagBits;
-    uint64_t has_rider : 1;
-
-    uint64_t renewed : 32;
-    uint64_t held : 20;  // ticks from the generation to the renewal
-    uint64_t nonce : Claim::kNonceBits;
+    uint64_t phone() const { return uint64_t{phone_high} << 32 | phone_low; }
+    bool has_rider() const { return kind % 2 != 0; }
+    Lane lane() const { return static_cast<Lane>(kind / 2 % 4); }
+    Claim::State state() const { return static_cast<Claim::State>(kind / 8); }
   };
-  static_assert(sizeof(Slot) == 24 && kMaxAnchors <= 1 << 16 && Pool::kMaxSize <= 1 << 20);
 
   // For what few records have.
   struct Rider {
@@ -76,11 +78,11 @@ class PackedClaims {
   Logged unpack(uint32_t index, const Slot& slot) const;
   size_t chain_of(uint64_t phone) const { return mix(phone) & (chains_.size() - 1); }
   size_t chain_of(Mac phone) const { return chain_of(phone.number()); }
-  void set_rider(uint32_t index, const Claim& claim);
+  bool needs_rider(const Claim& claim);
   void unchain(uint32_t index, const Slot& slot);
 
   Ipv4 first_;
-  SparseArray<Slot> slots_;
+  PackedRows<Slot> slots_;
   SparseArray<Stamp> endings_;  // Claim::ended_at
   SparseArray<Rider> riders_;
   Claim::Length usual_length_{};  // that of the first firm lease; any other needs a rider

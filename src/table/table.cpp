@@ -14,6 +14,7 @@ constexpr size_t kOriginsPerSweep = 3;
 // rounds.
 constexpr size_t kOriginsInLongestRound = 1200;
 constexpr size_t kEntriesAtOnce = 128;
+constexpr Stamp kTicksPerSecond = 1s / Ticks(1);
 
 // A location can come before its lease, by as long as a merge takes.
 constexpr Duration kUnleasedLocationLife = 2min;
@@ -48,6 +49,22 @@ uint32_t Table::uptime() const { return (context_.now - context_.started) / 1s; 
 std::optional<PhoneTag> Table::firm_holder(Ipv4 address) const {
   const auto claim = winner(claims_.at(address), context_.now);
   return claim && claim->firm() ? std::optional(tag_of(claim->phone)) : std::nullopt;
+}
+
+Location Table::location(Ipv4 address) const {
+  const auto packed = locations_.find(context_.settings.pool.index(address));
+  if (!packed) return {};
+  return {.version = packed->version,
+          .anchor = static_cast<Anchor>(packed->anchor),
+          .phone = static_cast<PhoneTag>(packed->whose / 2),
+          .retired = packed->whose % 2 != 0,
+          .learnt = packed->learnt + packed->version / kTicksPerSecond};
+}
+
+void Table::set_location(Ipv4 address, Location location) {
+  locations_.set(context_.settings.pool.index(address),
+                 {location.version, location.anchor, 2U * location.phone + (location.retired ? 1 : 0),
+                  location.learnt - location.version / kTicksPerSecond});
 }
 
 Seconds Table::age(Location location) const { return Seconds(uptime() - location.learnt); }
@@ -251,7 +268,7 @@ void Table::merge(const Move& move) {
   if (!beats(move, before)) return observer_.on_outdated(move, before);
   Location after{.version = move.version, .anchor = move.anchor, .phone = move.phone, .learnt = uptime()};
   after.retired = abandoned(after);
-  locations_[context_.settings.pool.index(move.address)] = after;
+  set_location(move.address, after);
   observer_.on_moved(move.address, before, after);
 }
 
@@ -331,10 +348,11 @@ void Table::sweep_locations(Anchor origin) {
   const size_t sweeps = std::min(origins_in_a_round(), kOriginsInLongestRound) / kOriginsPerSweep + 1;
   const Duration round = kSweepInterval * static_cast<int>(sweeps);
   for (const Move& move : moves_after(origin, 0)) {
-    const Location last = location(move.address);
+    Location last = location(move.address);
     if (!abandoned(last)) continue;
     if (!last.retired) {
-      locations_[context_.settings.pool.index(move.address)].retired = true;
+      last.retired = true;
+      set_location(move.address, last);
       observer_.on_retired(move.address);
     } else if (age(last) >= std::max(kUnleasedLocationLife, round)) {
       locations_.erase(context_.settings.pool.index(move.address));

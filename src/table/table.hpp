@@ -36,10 +36,7 @@ class Table {
   Standing standing(Mac phone, Ipv4 address) const { return {claims_.at(address), phone, context_.now}; }
   // The phone that wins the address, if it does so by a firm claim.
   std::optional<PhoneTag> firm_holder(Ipv4 address) const;
-  Location location(Ipv4 address) const {
-    const Location* found = locations_.find(context_.settings.pool.index(address));
-    return found != nullptr ? *found : Location{};
-  }
+  Location location(Ipv4 address) const;
   Seconds age(Location location) const;
   // Its router would have repeated it by now, if it still delivered to the phone.
   bool overdue(Location location) const;
@@ -80,6 +77,14 @@ class Table {
   Time poll();
 
  private:
+  struct PackedLocation {
+    Stamp version;
+    uint32_t anchor;
+    uint32_t whose;   // twice the phone, and one more if it is retired
+    uint32_t learnt;  // less `version`, which leaves nearly the same for all
+  };
+
+  void set_location(Ipv4 address, Location location);
   uint32_t uptime() const;
   size_t origins() const { return logs_[kLocations].size(); }
   void grow_to(Anchor origin) {
@@ -106,7 +111,7 @@ class Table {
   Clock clock_;
   Absences absences_;
   Claims claims_;
-  SparseArray<Location> locations_;
+  PackedRows<PackedLocation> locations_;
   std::array<std::vector<Log>, kLanes.size()> logs_;  // each by anchor, and all as long
   Time next_sweep_;
   size_t swept_origin_ = 0;

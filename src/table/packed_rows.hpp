@@ -1,0 +1,190 @@
+#pragma once
+
+#include <cstring>
+#include <numeric>
+#include <optional>
+
+#include "table/sparse_array.hpp"
+
+namespace tidemesh::table {
+
+// A sparse array of rows, each a struct of uint32_t. Neighbouring rows are much alike, so a group of places
+// stores a base for each field, and each row only its distance from that, in as few bits as the group needs.
+// Any row fits, and none takes more than its own size.
+template <typename Row>
+class PackedRows {
+ public:
+  explicit PackedRows(uint32_t places) : places_(places) {}
+
+  std::optional<Row> find(uint32_t place) const {
+    const Group* group = group_of(place);
+    if (group == nullptr || !group->has(place)) return std::nullopt;
+    return std::bit_cast<Row>(group->read(group->rank(place)));
+  }
+
+  void set(uint32_t place, const Row& row) {
+    assert(place < places_);
+    if (groups_.empty()) groups_.resize((places_ + kGroupSize - 1) / kGroupSize);
+    Group& group = groups_[place / kGroupSize];
+    const auto fields = std::bit_cast<Fields>(row);
+    if (group.size == 0 || !group.layout().fits(fields)) group.lay_out_for(fields);
+    const size_t rank = group.rank(place);
+    if (!group.has(place)) {
+      if (group.size == group.room) group.reallocate(group.size + kStep);
+      std::copy_backward(group.row(rank), group.row(group.size), group.row(group.size + 1));
+      group.toggle(place);
+    }
+    group.layout().write(fields, group.row(rank));
+  }
+
+  void erase(uint32_t place) {
+    if (!find(place)) return;
+    Group& group = groups_[place / kGroupSize];
+    std::copy(group.row(group.rank(place) + 1), group.row(group.size), group.row(group.rank(place)));
+    group.toggle(place);
+    if (group.size == 0) {
+      group = {};
+    } else if (group.size + kStep < group.room) {
+      group.reallocate(group.size);
+    }
+  }
+
+  // Calls `visit(place, row)` for the rows from `first` up to `end`, in order.
+  template <typename Visit>
+  void for_each(uint32_t first, uint32_t end, Visit visit) const {
+    for (uint32_t place = first; place < end && group_of(place) != nullptr; ++place) {
+      const uint64_t ahead = group_of(place)->present[half(place)] >> place % 64;
+      place += ahead != 0 ? std::countr_zero(ahead) : 63 - place % 64;
+      if (ahead != 0 && place < end) visit(place, find(place).value());
+    }
+  }
+
+  void prefetch(uint32_t place, Depth depth) const {
+    const Group* group = group_of(place);
+    if (group == nullptr) return;
+    if (depth == Depth::group) return prefetch_object(*group);
+    if (group->size == 0) return;
+    prefetch_object(group->layout());
+    const uint8_t* row = group->row(group->rank(place));
+    prefetch_memory(row);
+    if (group->has(place)) prefetch_memory(row + group->stride + kOverrun - 1);
+  }
+
+ private:
+  static constexpr uint32_t kGroupSize = 128;
+  static constexpr size_t kStep = 4;  // rows by which a group grows
+  static constexpr size_t kFields = sizeof(Row) / sizeof(uint32_t);
+  static constexpr size_t kOverrun = sizeof(uint64_t);  // a field is read with one load
+  using Fields = std::array<uint32_t, kFields>;
+
+  // Sums and differences wrap round.
+  struct Layout {
+    Fields bases;
+    std::array<uint8_t, kFields> widths;
+
+    bool fits(const Fields& fields) const {
+      uint64_t excess = 0;
+#pragma GCC unroll 16
+      for (size_t i = 0; i < kFields; ++i) excess |= uint64_t{fields[i] - bases[i]} >> widths[i];
+      return excess == 0;
+    }
+    Fields read(const uint8_t* row) const {
+      Fields fields;
+#pragma GCC unroll 16
+      for (size_t i = 0, bit = 0; i < kFields; bit += widths[i++]) {
+        uint64_t word = 0;
+        std::memcpy(&word, row + bit / 8, sizeof word);
+        fields[i] = bases[i] + (little_endian(word) >> bit % 8 & ((uint64_t{1} << widths[i]) - 1));
+      }
+      return fields;
+    }
+    void write(const Fields& fields, uint8_t* row) const {
+      std::array<uint8_t, sizeof(Row) + kOverrun> bytes;
+      size_t bit = 0;
+      uint64_t word = 0;
+#pragma GCC unroll 16
+      for (size_t i = 0; i < kFields; bit += widths[i++]) {
+        word |= uint64_t{fields[i] - bases[i]} << bit % 8;
+        const uint64_t stored = little_endian(word);
+        std::memcpy(&bytes[bit / 8], &stored, sizeof stored);
+        word >>= (bit % 8 + widths[i]) / 8 * 8;
+      }
+      std::memcpy(row, bytes.data(), (bit + 7) / 8);
+    }
+  };
+
+  struct Group {
+    std::array<uint64_t, 2> present{};
+    std::unique_ptr<uint8_t[]> block;  // the layout, and then the rows
+    uint8_t in_first_half = 0;
+    uint8_t size = 0;
+    uint8_t room = 0;
+    uint8_t stride = 0;
+
+    bool has(uint32_t place) const { return (present[half(place)] & bit(place)) != 0; }
+    size_t rank(uint32_t place) const {
+      return half(place) * in_first_half + std::popcount(present[half(place)] & (bit(place) - 1));
+    }
+    void toggle(uint32_t place) {
+      const int change = has(place) ? -1 : 1;
+      present[half(place)] ^= bit(place);
+      size += change;
+      if (half(place) == 0) in_first_half += change;
+    }
+    const Layout& layout() const { return *reinterpret_cast<const Layout*>(block.get()); }
+    uint8_t* row(size_t rank) const { return block.get() + sizeof(Layout) + rank * stride; }
+    Fields read(size_t rank) const { return layout().read(row(rank)); }
+
+    // Returns the block that it had.
+    std::unique_ptr<uint8_t[]> allocate(const Layout& layout, size_t rows) {
+      auto fresh = std::make_unique<uint8_t[]>(sizeof(Layout) + rows * stride + kOverrun);
+      new (fresh.get()) Layout(layout);
+      room = rows;
+      return std::exchange(block, std::move(fresh));
+    }
+    void reallocate(size_t rows) {
+      const auto old = allocate(layout(), rows);
+      std::copy_n(&old[sizeof(Layout)], size * stride, row(0));
+    }
+    // The narrowest for these rows and one more, with each field's spare range shared between its two ends.
+    Layout layout_with(const Fields& added) const {
+      std::array<int32_t, kFields> least{};
+      std::array<int32_t, kFields> most{};
+      for (size_t rank = 0; rank < size; ++rank) {
+        const Fields fields = read(rank);
+        for (size_t i = 0; i < kFields; ++i) {
+          least[i] = std::min(least[i], static_cast<int32_t>(fields[i] - added[i]));
+          most[i] = std::max(most[i], static_cast<int32_t>(fields[i] - added[i]));
+        }
+      }
+      Layout layout;
+      for (size_t i = 0; i < kFields; ++i) {
+        const uint32_t range = int64_t{most[i]} - least[i];
+        layout.widths[i] = std::bit_width(range);
+        layout.bases[i] = added[i] + least[i] - ((uint64_t{1} << layout.widths[i]) - 1 - range) / 2;
+      }
+      return layout;
+    }
+    [[gnu::noinline]] void lay_out_for(const Fields& added) {
+      const Layout fitted = layout_with(added);
+      Group old{.stride = stride};
+      stride = std::accumulate(fitted.widths.begin(), fitted.widths.end(), 7) / 8;
+      old.block = allocate(fitted, std::max<size_t>(room, kStep));
+      for (size_t rank = 0; rank < size; ++rank) fitted.write(old.read(rank), row(rank));
+    }
+  };
+
+  static size_t half(uint32_t place) { return place / 64 % 2; }
+  static uint64_t bit(uint32_t place) { return uint64_t{1} << place % 64; }
+  static uint64_t little_endian(uint64_t word) {
+    return std::endian::native == std::endian::little ? word : __builtin_bswap64(word);
+  }
+  const Group* group_of(uint32_t place) const {
+    return place / kGroupSize < groups_.size() ? &groups_[place / kGroupSize] : nullptr;
+  }
+
+  uint32_t places_;
+  std::vector<Group> groups_;  // none until the first row
+};
+
+}  // namespace tidemesh::table
