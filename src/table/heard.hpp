@@ -17,58 +17,54 @@ class Heard {
   };
 
   // Every anchor that has a mark is below this.
-  size_t end() const { return std::max(locations_.size(), claims_.size()); }
-  Mark mark(LogId log) const { return of(log).mark; }
+  size_t end() const { return words_.size(); }
+  Mark mark(LogId log) const {
+    return plain(log.origin) ? plain_mark(log) : unusual_.at(log.origin).marks[log.lane];
+  }
   // See Vouching.
-  Mark vouched(Anchor origin) const { return of({origin, kLocations}).vouched; }
+  Mark vouched(Anchor origin) const {
+    return plain(origin) ? plain_mark({origin, kLocations}) : unusual_.at(origin).vouched;
+  }
   // The mark without what came by unicast.
-  Mark& streamed(LogId log) { return grown(log).streamed; }
+  Mark streamed(LogId log) const {
+    return plain(log.origin) ? plain_mark(log) : unusual_.at(log.origin).streamed[log.lane];
+  }
 
-  void note(LogId log, const Stretch& stretch) {
-    Position& known = grown(log);
-    known.mark = std::max(known.mark, stretch.to);
-    if (log.lane == kLocations && (stretch.vouched || (stretch.whole && stretch.from <= vouched(log.origin))))
-      vouch(log.origin, stretch.to);
+  void note(LogId log, const Stretch& stretch);
+  void note_streamed(LogId log, const Stretch& stretch) {
+    if (!plain(log.origin) || stretch.from != plain_mark(log) || !stretch.whole || stretch.to > kLargestPlain)
+      return note_unusual(log, stretch);
+    grown_to(words_, log.origin) += uint64_t{stretch.to - stretch.from} << kMarkBits * log.lane;
   }
-  void vouch(Anchor origin, Mark mark) {
-    Mark& known = grown_to(locations_, origin).vouched;
-    known = std::max(known, mark);
-  }
-  void forget(Anchor origin) {
-    if (origin < locations_.size()) locations_[origin] = {};
-    if (origin < claims_.size()) claims_[origin] = {};
-  }
-  void prefetch_locations(Anchor origin) const {
-    if (origin < locations_.size()) prefetch_object(locations_[origin]);
+  void vouch(Anchor origin, Mark mark);
+  void forget(Anchor origin);
+  void prefetch(Anchor origin) const {
+    if (origin < end()) prefetch_memory(&words_[origin]);
   }
 
  private:
-  struct Position {
-    Mark mark = 0;
-    Mark streamed = 0;
-  };
-  struct VouchedPosition : Position {
+  static constexpr int kMarkBits = 21;
+  static constexpr Mark kLargestPlain = (1 << kMarkBits) - 1;
+  static constexpr uint64_t kUnusual = UINT64_MAX;
+
+  struct Positions {
+    Marks marks{};
+    Marks streamed{};
     Mark vouched = 0;
-  };
-  struct ClaimPositions {
-    Position grants;
-    Position renewals;
+
+    void note(Lane lane, const Stretch& stretch);
   };
 
-  Position& grown(LogId log) {
-    if (log.lane == kLocations) return grown_to(locations_, log.origin);
-    ClaimPositions& both = grown_to(claims_, log.origin);
-    return log.lane == kGrants ? both.grants : both.renewals;
-  }
-  VouchedPosition of(LogId log) const {
-    if (log.origin >= (log.lane == kLocations ? locations_.size() : claims_.size())) return {};
-    if (log.lane == kLocations) return locations_[log.origin];
-    return {log.lane == kGrants ? claims_[log.origin].grants : claims_[log.origin].renewals};
-  }
+  uint64_t word(Anchor origin) const { return origin < end() ? words_[origin] : 0; }
+  bool plain(Anchor origin) const { return word(origin) != kUnusual; }
+  Mark plain_mark(LogId log) const { return word(log.origin) >> kMarkBits * log.lane & kLargestPlain; }
+  void note_unusual(LogId log, const Stretch& stretch);
+  Positions load(Anchor origin) const;
+  void store(Anchor origin, const Positions& positions);
 
-  // By anchor. Most of a batch is locations, so theirs lie close together.
-  std::vector<VouchedPosition> locations_;
-  std::vector<ClaimPositions> claims_;
+  // By anchor. Nearly always all has been streamed and is vouched for, so one word holds the three marks.
+  std::vector<uint64_t> words_;
+  boost::unordered_flat_map<Anchor, Positions> unusual_;  // at most one for each anchor
 };
 
 }  // namespace tidemesh::table

@@ -1,0 +1,56 @@
+#include "table/heard.hpp"
+
+namespace tidemesh::table {
+
+void Heard::Positions::note(Lane lane, const Stretch& stretch) {
+  marks[lane] = std::max(marks[lane], stretch.to);
+  if (lane == kLocations && (stretch.vouched || (stretch.whole && stretch.from <= vouched)))
+    vouched = std::max(vouched, stretch.to);
+}
+
+Heard::Positions Heard::load(Anchor origin) const {
+  if (!plain(origin)) return unusual_.at(origin);
+  Marks marks;
+  for (const Lane lane : kLanes) marks[lane] = plain_mark({origin, lane});
+  return {marks, marks, marks[kLocations]};
+}
+
+void Heard::store(Anchor origin, const Positions& positions) {
+  const auto& [marks, streamed, vouched] = positions;
+  uint64_t& word = grown_to(words_, origin);
+  if (streamed != marks || vouched != marks[kLocations] || std::ranges::max(marks) > kLargestPlain) {
+    word = kUnusual;
+    unusual_[origin] = positions;
+    return;
+  }
+  // A merge makes thousands unusual for a while, and their room is then given back.
+  if (word == kUnusual && unusual_.erase(origin) != 0 && 8 * (unusual_.size() + 8) < unusual_.bucket_count())
+    unusual_.rehash(0);
+  word = 0;
+  for (const Lane lane : kLanes) word |= uint64_t{marks[lane]} << kMarkBits * lane;
+}
+
+void Heard::note(LogId log, const Stretch& stretch) {
+  Positions positions = load(log.origin);
+  positions.note(log.lane, stretch);
+  store(log.origin, positions);
+}
+
+void Heard::note_unusual(LogId log, const Stretch& stretch) {
+  Positions positions = load(log.origin);
+  positions.streamed[log.lane] = stretch.to;
+  positions.note(log.lane, stretch);
+  store(log.origin, positions);
+}
+
+void Heard::vouch(Anchor origin, Mark mark) {
+  Positions positions = load(origin);
+  positions.vouched = std::max(positions.vouched, mark);
+  store(origin, positions);
+}
+
+void Heard::forget(Anchor origin) {
+  if (origin < end()) store(origin, {});
+}
+
+}  // namespace tidemesh::table
