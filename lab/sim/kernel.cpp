@@ -5,6 +5,7 @@
 #include <cassert>
 #include <utility>
 
+#include "mesh/anchors.hpp"
 #include "sim/egress.hpp"
 #include "sim/table_watch.hpp"
 
@@ -68,6 +69,7 @@ void Kernel::set_host(Ipv4 address, uint16_t route) {
 }
 
 void Kernel::route_anchor(Anchor anchor, const std::optional<NextHop>& via) {
+  make_room(anchors_, anchor + 1);
   if (anchor >= anchors_.size()) anchors_.resize(anchor + 1, kNone);
   anchors_[anchor] = neighbour_of(via);
   if (via && !watched_.empty()) watch_.suspect(index_, anchor);
@@ -184,8 +186,7 @@ bpf::Fate Kernel::classify(Time now, Mac neighbour, const Packet& packet, size_t
 }
 
 void Kernel::preserve(Anchor anchor, const Preserved::Source& source) {
-  if (anchor >= preserved_.routers.size()) preserved_.routers.resize(anchor + 1);
-  preserved_.routers[anchor] = source;
+  mesh::grown_to(preserved_.routers, anchor) = source;
 }
 
 std::optional<Preserved> Kernel::restart() {

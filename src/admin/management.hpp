@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+
 #include "mesh/mesh.hpp"
 
 namespace tidemesh::admin {
@@ -34,7 +36,7 @@ class Management {
   const mesh::Mesh& mesh_;
   // The anchors with a route, by RouterId::hardware. For a moment after a restart there are two, and the
   // later is used.
-  std::multimap<uint32_t, Anchor> routed_;
+  boost::container::flat_multimap<uint32_t, Anchor> routed_;
   // Packets for a router with no route still follow its trail, since its daemon may only be restarting.
   std::map<uint32_t, Anchor> lost_;
   Timer falling_back_;

@@ -356,7 +356,7 @@ void Store::write_lazily(const Claim& record) {
 
 void Store::set_ring(std::span<const uint32_t> routers, uint32_t agreed_size,
                      ownership::Ring::Absences absences) {
-  std::set<uint32_t> now(routers.begin(), routers.end());
+  boost::container::flat_set<uint32_t> now(routers.begin(), routers.end());
   if (now == routers_ && agreed_size == agreed_size_ && absences == absences_) return;
   absences_ = std::move(absences);
   agreed_size_ = agreed_size;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <map>
-#include <set>
+#include <boost/container/flat_set.hpp>
 #include <utility>
 
 #include "base/round_trip.hpp"
@@ -46,7 +46,7 @@ class Store {
   void absorb(Bytes file);
   // As the file last read had them.
   const table::SavedClocks& clocks() const { return clocks_; }
-  const std::set<uint32_t>& routers() const { return routers_; }
+  const boost::container::flat_set<uint32_t>& routers() const { return routers_; }
   const ownership::Ring::Absences& absences() const { return absences_; }
   // Every border that is known, with the hours for which it has been out of reach.
   const ownership::Ring::Absences& borders() const { return borders_; }
@@ -117,7 +117,7 @@ class Store {
   const table::Clock& clock_;
   Time epoch_;                          // when the file's clock read zero
   std::map<Claim::Name, Claim> kept_;   // at most kMaxKept
-  std::set<uint32_t> routers_;          // at most Ring::kMaxSeats
+  boost::container::flat_set<uint32_t> routers_;          // at most Ring::kMaxSeats
   ownership::Ring::Absences absences_;  // as many
   ownership::Ring::Absences borders_;   // as many
   std::optional<uint32_t> agreed_size_;

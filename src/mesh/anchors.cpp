@@ -14,18 +14,18 @@ std::optional<Anchor> Anchors::intern(RouterId id) {
     free_.pop_back();
   }
   grown_to(slots_, anchor) = {.id = id, .used = uptime(), .exists = true};
-  by_id_.emplace(id.value, anchor);
+  by_id_.insert(anchor);
   return anchor;
 }
 
 std::optional<Anchor> Anchors::find(RouterId id) const {
-  const auto found = by_id_.find(id.value);
+  const auto found = by_id_.find(id);
   if (found == by_id_.end()) return std::nullopt;
-  return found->second;
+  return *found;
 }
 
 void Anchors::forget(Anchor anchor) {
-  by_id_.erase(slots_[anchor].id.value);
+  by_id_.erase(anchor);
   slots_[anchor] = {};
   free_.push_back(anchor);
 }

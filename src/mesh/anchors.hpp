@@ -1,9 +1,10 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <optional>
 #include <vector>
 
+#include "base/growth.hpp"
 #include "core/context.hpp"
 
 namespace tidemesh::mesh {
@@ -14,6 +15,7 @@ inline constexpr Seconds kForgetAfter = 10min;
 class Anchors {
  public:
   explicit Anchors(Context& context) : context_(context) { intern(context.id); }
+  Anchors(const Anchors&) = delete;
 
   std::optional<Anchor> intern(RouterId id);
   std::optional<Anchor> find(RouterId id) const;
@@ -39,18 +41,29 @@ class Anchors {
     bool exists : 1 = false;
   };
 
+  // Hashes and compares anchors by their ids, so that the index need not repeat those.
+  struct ById {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming): the standard's name
+    const std::vector<Slot>* slots;
+
+    RouterId id(Anchor anchor) const { return (*slots)[anchor].id; }
+    static RouterId id(RouterId id) { return id; }
+    size_t operator()(auto key) const { return mix(id(key).value); }
+    bool operator()(auto one, auto other) const { return id(one) == id(other); }
+  };
+
   uint32_t uptime() const { return (context_.now - context_.started) / 1s; }
 
   Context& context_;
   std::vector<Slot> slots_;
   std::vector<Anchor> free_;
-  boost::unordered_flat_map<uint64_t, Anchor> by_id_;
+  boost::unordered_flat_set<Anchor, ById, ById> by_id_{0, ById{&slots_}, ById{&slots_}};
 };
 
-// Tables that are indexed by anchor grow on demand, in small steps, since there are many of them.
+// Tables that are indexed by anchor grow on demand.
 template <typename T>
 [[gnu::noinline]] void grow_to(std::vector<T>& table, Anchor anchor) {
-  if (anchor >= table.capacity()) table.reserve(anchor + anchor / 8 + 16);
+  make_room(table, anchor + 1);
   table.resize(anchor + 1);
 }
 

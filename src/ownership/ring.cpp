@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/growth.hpp"
 #include "base/random.hpp"
 
 namespace tidemesh::ownership {
@@ -13,7 +14,7 @@ constexpr Duration kMerged = 10s;
 }  // namespace
 
 Ring::Ring(Ipv4 first, uint32_t size, RouterId self) : first_(first), size_(size), self_(self) {
-  seats_.push_back({point_of(self.hardware()), self});
+  seats_.push_back({point_of(self.hardware()), 0h, self});
 }
 
 uint32_t Ring::point_of(uint32_t hardware) const { return mix(hardware + 1) % size_; }
@@ -27,8 +28,10 @@ std::span<const Ring::Seat> Ring::seats_of(uint32_t hardware) const {
 }
 
 void Ring::insert(const Seat& seat) {
-  if (seats_.size() < kMaxSeats || seat.in_reach())
-    seats_.insert(std::ranges::upper_bound(seats_, seat), seat);
+  if (seats_.size() >= kMaxSeats && !seat.in_reach()) return;
+  make_room(seats_, seats_.size() + 1);
+  const auto place = [](const Seat& each) { return std::pair(each.point, each.id); };
+  seats_.insert(std::ranges::upper_bound(seats_, place(seat), {}, place), seat);
 }
 
 bool Ring::on_route(RouterId id, bool in_reach, Time now) {
@@ -41,7 +44,7 @@ bool Ring::on_route(RouterId id, bool in_reach, Time now) {
   const auto first = seats_.begin() + (seats_of(id.hardware()).data() - seats_.data());
   const auto end = first + std::ssize(seats_of(id.hardware()));
   const auto outdated = [&](const Seat& seat) { return seat.id == id || !seat.in_reach(); };
-  const Seat fresh{point_of(id.hardware()), id, in_reach ? kNever : now, back ? now : Time::min(), came};
+  const Seat fresh{point_of(id.hardware()), 0h, id, in_reach ? kNever : now, back ? now : Time::min(), came};
   // A split or a merge changes thousands of seats at once, which must not each move all the others.
   if (end - first == 1 && outdated(*first)) {
     *first = fresh;
@@ -54,7 +57,7 @@ bool Ring::on_route(RouterId id, bool in_reach, Time now) {
 
 bool Ring::remember(uint32_t hardware, Time now) {
   if (!seats_of(hardware).empty()) return false;
-  insert({point_of(hardware), RouterId::first_of(hardware), now});
+  insert({point_of(hardware), 0h, RouterId::first_of(hardware), now});
   return true;
 }
 

@@ -41,6 +41,7 @@ class Ring {
   void resume(const Absences& absences);
   void forget_long_absent(Time now);
   std::vector<uint32_t> members() const;
+  bool alone() const { return seats_.front().id.hardware() == seats_.back().id.hardware(); }
 
   // Arcs move when a router is added or the pool grows, and a router that is out of reach has not heard. It
   // is the *former owner* of addresses that it still takes for its own.
@@ -89,11 +90,11 @@ class Ring {
  private:
   struct Seat {
     uint32_t point = 0;
+    std::chrono::duration<int32_t, std::chrono::hours::period> absent_before{};  // in this router's earlier runs
     RouterId id;
     Time left = kNever;
     Time back = Time::min();
     Time came = kNever;        // in reach, for the first time in this run or after an absence
-    Duration absent_before{};  // in this router's earlier runs
 
     bool in_reach() const { return left == kNever; }
     Duration absence(Time now) const { return in_reach() ? 0s : now - left + absent_before; }

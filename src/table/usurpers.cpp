@@ -24,6 +24,7 @@ bool Usurpers::usurps(const Move& move) const {
 }
 
 void Usurpers::on_next_hop_changed(Anchor origin) {
+  make_room(holds_until_, origin + 1);
   if (holds_until_.size() <= origin) holds_until_.resize(origin + 1, kNever);
   Time& until = holds_until_[origin];
   until = mesh_.next_hop(origin) ? std::min(until, context_.now + kLongestHold) : kNever;
