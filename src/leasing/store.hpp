@@ -1,7 +1,7 @@
 #pragma once
 
-#include <map>
 #include <boost/container/flat_set.hpp>
+#include <map>
 #include <utility>
 
 #include "base/round_trip.hpp"
@@ -115,11 +115,11 @@ class Store {
 
   Context& context_;
   const table::Clock& clock_;
-  Time epoch_;                          // when the file's clock read zero
-  std::map<Claim::Name, Claim> kept_;   // at most kMaxKept
-  boost::container::flat_set<uint32_t> routers_;          // at most Ring::kMaxSeats
-  ownership::Ring::Absences absences_;  // as many
-  ownership::Ring::Absences borders_;   // as many
+  Time epoch_;                                    // when the file's clock read zero
+  std::map<Claim::Name, Claim> kept_;             // at most kMaxKept
+  boost::container::flat_set<uint32_t> routers_;  // at most Ring::kMaxSeats
+  ownership::Ring::Absences absences_;            // as many
+  ownership::Ring::Absences borders_;             // as many
   std::optional<uint32_t> agreed_size_;
   table::SavedClocks clocks_;
   std::vector<Claim> recalled_;

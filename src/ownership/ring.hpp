@@ -90,11 +90,12 @@ class Ring {
  private:
   struct Seat {
     uint32_t point = 0;
-    std::chrono::duration<int32_t, std::chrono::hours::period> absent_before{};  // in this router's earlier runs
+    std::chrono::duration<int32_t, std::chrono::hours::period>
+        absent_before{};  // in this router's earlier runs
     RouterId id;
     Time left = kNever;
     Time back = Time::min();
-    Time came = kNever;        // in reach, for the first time in this run or after an absence
+    Time came = kNever;  // in reach, for the first time in this run or after an absence
 
     bool in_reach() const { return left == kNever; }
     Duration absence(Time now) const { return in_reach() ? 0s : now - left + absent_before; }

@@ -13,7 +13,10 @@ Router::Router(Settings settings, Host& host, const Boot& boot, Time now)
       .status = [this] { return status(); },
       .leases = [this](Ipv4 address) { return leases(address, 1); },
       .settled = [this] { return parts_->readiness.settled(); },
-      .seats = [this] { return std::set<uint32_t>(parts_->store.routers().begin(), parts_->store.routers().end()); },
+      .seats =
+          [this] {
+            return std::set<uint32_t>(parts_->store.routers().begin(), parts_->store.routers().end());
+          },
       .hosts = [this](Mac phone, Ipv4 address) { return parts_->presence.hosts(phone, address); },
       .routed = [this](Ipv4 address) { return parts_->table.location(address).known(); },
       .wraps = [this] { return parts_->exits.wraps(); },

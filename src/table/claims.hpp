@@ -56,7 +56,8 @@ class Claims {
   size_t groups() const { return pool_.size() / Extras::kGroupSize + 1; }
   template <typename Visit>
   void for_each(size_t first_group, size_t count, Visit& visit) const {
-    packed_.for_each(first_group * Extras::kGroupSize, (first_group + count) * Extras::kGroupSize, std::ref(visit));
+    packed_.for_each(first_group * Extras::kGroupSize, (first_group + count) * Extras::kGroupSize,
+                     std::ref(visit));
     extras_.for_each(first_group, count, [&](uint32_t /*index*/, const std::vector<Logged>& records) {
       for (const Logged& record : records) visit(record.claim);
     });

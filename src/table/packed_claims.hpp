@@ -28,8 +28,7 @@ class PackedClaims {
   void collect(Mac phone, ClaimList& found) const;
   template <typename Visit>
   void for_each(uint32_t first, uint32_t end, Visit visit) const {
-    slots_.for_each(first, end,
-                    [&](uint32_t index, const Slot& slot) { visit(unpack(index, slot).claim); });
+    slots_.for_each(first, end, [&](uint32_t index, const Slot& slot) { visit(unpack(index, slot).claim); });
   }
 
   // Takes the place of the address's record. If it does not fit, nothing changes and the result is false.

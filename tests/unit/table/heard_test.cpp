@@ -27,7 +27,9 @@ TEST(Heard, KeepsEachLanesMarkHoweverLarge) {
 
 TEST(Heard, TellsWhatWasPulledOrSkippedFromWhatWasStreamedWhole) {
   Heard heard;
-  const auto positions = [&] { return Marks{heard.mark(kLog), heard.streamed(kLog), heard.vouched(kOrigin)}; };
+  const auto positions = [&] {
+    return Marks{heard.mark(kLog), heard.streamed(kLog), heard.vouched(kOrigin)};
+  };
   heard.note_streamed(kLog, {0, 3});
   heard.note(kLog, {3, 6});
   EXPECT_EQ(positions(), (Marks{6, 3, 6}));
