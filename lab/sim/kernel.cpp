@@ -118,6 +118,13 @@ bpf::FlowSet Kernel::read_set(FlowSide side, Ipv4 address) {
   return found != sets(side).end() ? found->second : bpf::FlowSet{};
 }
 
+void Kernel::listen_for_greeting(const Arp& arp) {
+  const Kernel& in_charge = old_ ? *old_ : *this;
+  if (in_charge.steering_.wraps == 0 || arp.reply || arp.target != pool_.gateway()) return;
+  if (admits({.from = arp.sender_mac, .source = arp.sender}))
+    sets(FlowSide::hosted)[arp.sender].homecoming.hear(flow_clock());
+}
+
 bpf::Course Kernel::steer(Ipv4 address, const Packet& packet) {
   if (role_of(packet) == bpf::Role::opening) ++connections_opened_;
   return sets(FlowSide::hosted)[address].steer(flow_clock(), fingerprint_of(packet), role_of(packet),

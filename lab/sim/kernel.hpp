@@ -82,6 +82,7 @@ class Kernel : public bpf::FlowStore {
   bool uplink() const { return uplink_; }
   std::optional<Ipv4> in_pool(bool v6, Ipv4 address, const Ipv6& address6) const;
   std::optional<Exit> look_up(const Packet& packet) const;
+  void listen_for_greeting(const Arp& arp);
   // These two are for a packet from the phone at that address to the internet.
   bpf::Course steer(Ipv4 address, const Packet& packet);
   bool let_out(Ipv4 address, const Packet& packet);

@@ -253,6 +253,7 @@ void Machine::receive(Time now, Port port, Bytes frame) {
   if (port == Port::radio)
     kernel_.watch(packet->from).on_heard(now.time_since_epoch() / 1ns, !packet->link_scoped());
   if (port == Port::access) {
+    if (const auto arp = packet ? std::nullopt : parse_arp(frame)) kernel_.listen_for_greeting(*arp);
     if (!packet || for_daemon(*packet)) return listen(port, frame);
     const bool admitted = kernel_.admits(*packet);
     // A new daemon's socket filter goes by that daemon's tables, in which no phone is delivered yet.

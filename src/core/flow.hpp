@@ -32,6 +32,12 @@ struct Flow {
   bool operator==(const Flow&) const = default;
 };
 
+// A call that a phone brings is heard this soon, and then makes no such pause for so long, unanswered. A new
+// connection waits for its handshake.
+inline constexpr Duration kCallResumes = 500ms;
+inline constexpr Duration kCallPause = 250ms;
+inline constexpr Duration kCallProven = 1s;
+
 // A router has a set of flows for each phone that it hosts. A border has another for each that it lets out.
 enum class FlowSide : uint8_t { hosted, let_out };
 

@@ -22,11 +22,9 @@ constexpr Duration kLoneDatagramSpares = 400ms;
 constexpr Duration kFarBorderSpeaks = 500ms;
 // Well within bpf::FlowSet::kGuessLife.
 constexpr Duration kLately = 20s;
-// A call that a phone brings is heard this soon, and then makes no such pause for so long, unanswered. A new
-// connection waits for its handshake.
-constexpr Duration kCallResumes = 500ms;
-constexpr Duration kCallPause = 250ms;
-constexpr Duration kCallProven = 1s;
+// After a stall this long, word of a roam may come only with a catch-up.
+constexpr Duration kMissesRoams = 500ms;
+constexpr Duration kLongestCatchUp = 10s;
 constexpr Duration kListenEvery = 100ms;
 constexpr Duration kOneTry = 150ms;
 // A flow that is bound as idle for so long leaves its set.
@@ -104,19 +102,33 @@ void Exits::on_arrived(const Arrival& arrival) {
       guest.waits.resume(flow.fingerprint, context_.now);
   }
   if (!stayed || guest.heir) {
+    seek_afresh(guest, arrival.old_router);
     guest.complete = guest.vouched = guest.newcomer = arrival.from == Arrival::From::nowhere;
-    guest.old_router = arrival.old_router;
     guest.old_version = arrival.old_version;
-    guest.reminders = 0;
-    guest.sought = guest.remind_at = context_.now;
-    guest.orphaned = kNever;
     guest.heir.reset();
-    canvass_.forget(address);
   }
   if (guest.vouched) canvass_.forget(address);
   // At the end of a restart, the kernel must not go by what was known before these flows.
   if (sweeping_.due() <= context_.now) sweep();
-  if (outlook_.wraps()) review(guest);
+  if (!outlook_.wraps()) return;
+  // The review takes over from the kernel's own test for a call.
+  if (guest.complete && context_.now >= behind_until_) forwarding_.bind_flows(address, {}, false);
+  review(guest);
+}
+
+void Exits::seek_afresh(Guest& guest, std::optional<RouterId> old_router) {
+  guest.complete = guest.vouched = guest.newcomer = false;
+  guest.old_router = old_router;
+  guest.reminders = 0;
+  guest.sought = guest.remind_at = context_.now;
+  guest.orphaned = kNever;
+  canvass_.forget(guest.address);
+}
+
+void Exits::on_stalled(Duration stall) {
+  if (stall < kMissesRoams) return;
+  resumed_ = context_.now;
+  behind_until_ = std::max(behind_until_, resumed_ + std::min(stall, kLongestCatchUp));
 }
 
 void Exits::on_disconnected(Ipv4 address) {
@@ -252,9 +264,15 @@ void Exits::on_unsure(const UnsurePacket& packet) {
   const auto found = guests_.find(packet.address);
   if (found == guests_.end() || found->second.left != kNever) return;
   context_.count("exits.guesses");
-  allow_for_stall(found->second);
-  const bool is_back = std::exchange(found->second.seems_away, false);
-  if (unsure_.add(packet) || is_back) review(found->second);
+  Guest& guest = found->second;
+  allow_for_stall(guest);
+  const bool may_have_roamed = context_.now < behind_until_ && guest.sought < resumed_;
+  if (may_have_roamed) {
+    seek_afresh(guest, guest.complete ? std::nullopt : guest.old_router);
+    listen_afresh(guest);
+  }
+  const bool is_back = std::exchange(guest.seems_away, false);
+  if (unsure_.add(packet) || is_back || may_have_roamed) review(guest);
 }
 
 void Exits::on_borders_changed() {

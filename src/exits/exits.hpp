@@ -41,6 +41,8 @@ class Exits {
   void on_moved(Ipv4 address, RouterId new_router, uint32_t version);
   // Any phone's location has gone from one router to another.
   void on_roam(Ipv4 address, Anchor from, Anchor to);
+  // This daemon has not run for so long.
+  void on_stalled(Duration stall);
   void on_unsure(const UnsurePacket& packet);
   void on_message(RouterId from, const HandFlows& handed);
   void on_message(RouterId from, const WantFlows& wish);
@@ -88,6 +90,7 @@ class Exits {
   void on_let_out(ExitId border, const LetOut::Phone& phone);
   void note_exit(const Flow& flow);
   static void allow_for_absence(Guest& guest);
+  void seek_afresh(Guest& guest, std::optional<RouterId> old_router);
   void listen_afresh(Guest& guest);
   void allow_for_stall(Guest& guest);
   void sweep();
@@ -119,6 +122,8 @@ class Exits {
   Unsure unsure_;
   std::map<Ipv4, Guest> guests_;  // those that are hosted, and kMaxDeparted more
   size_t departed_ = 0;
+  Time resumed_ = Time::min();
+  Time behind_until_ = Time::min();  // a phone that seems to have stayed may have been away
   bool inheritance_swept_ = false;
   Timer starting_;
   Timer sweeping_;

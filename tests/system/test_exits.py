@@ -64,6 +64,7 @@ def test_connections_outlive_restarts_of_their_router_and_their_border(
 
 def test_a_connection_that_began_while_no_daemon_ran_keeps_its_exit(district: Providers) -> None:
     phone, lamp = district.start(), district.lamps[0]
+    phone.pin_gateway()
     lamp.kill()
     with district.connections(phone) as made:
         lamp.start()

@@ -48,9 +48,16 @@ INLINE __u64 mac_at(__sk_buff* frame, __u32 offset) {
   return mac;
 }
 
+// Of the phone that this place in the pool is delivered to, or 0.
+INLINE __u64 mac_of_holder(__u32 index) {
+  const __u16 entry = host_entry(index);
+  return (entry & kLocal) != 0 ? tables.phones[entry % kPhones] : 0;
+}
+
+INLINE bool is_holder(__u32 index, __u64 mac) { return mac != 0 && mac == mac_of_holder(index); }
+
 INLINE bool sent_by_holder(__sk_buff* frame, const Packet& packet) {
-  const __u16 entry = host_entry(index_of(packet, packet.source));
-  return (entry & kLocal) != 0 && tables.phones[entry % kPhones] == mac_at(frame, ETH_ALEN);
+  return is_holder(index_of(packet, packet.source), mac_at(frame, ETH_ALEN));
 }
 
 // The router may have an address inside the pool, from a carrier. A phone that is leased it still gets its

@@ -20,7 +20,7 @@ extern "C" SECTION("socket") int copy_access(__sk_buff* frame) {
   if (frame->vlan_present != 0) return 0;
   const __u64 sender = mac_at(frame, ETH_ALEN);
   if (is_banned(sender)) return 0;
-  const __u32 station = spread(spread(sender) + (sender >> 32)) % kStations;
+  const __u32 station = station_slot(sender);
   Packet packet;
   if (frame->protocol != swapped<__u16>(ETH_P_ARP)) {
     if (!packet.read(frame, ETH_HLEN)) return 0;
@@ -40,8 +40,7 @@ extern "C" SECTION("socket") int copy_delivered(__sk_buff* frame) {
   if (frame->pkt_type != PACKET_OUTGOING) {
     if (!sent_by_holder(frame, packet)) return 0;
     const __u32 index = index_of(packet, packet.source);
-    const auto tick = static_cast<__u32>(helper<BPF_FUNC_ktime_get_ns, __u64>() >> kTickShift);
-    tables.talkers[talker_slot(index)] = {index, tick};
+    tables.talkers[talker_slot(index)] = {index, current_tick()};
     return 0;
   }
   const bool forwarded = frame->ingress_ifindex != 0 && index_of(packet, packet.destination) != kOutside;

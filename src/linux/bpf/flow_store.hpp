@@ -9,6 +9,9 @@
 
 namespace tidemesh::bpf {
 
+static_assert(Homecoming::kCallResumes == kCallResumes / 1ns && Homecoming::kCallPause == kCallPause / 1ns &&
+              Homecoming::kCallProven == kCallProven / 1ns);
+
 inline __u32 exit_code(std::optional<ExitId> exit) { return exit ? kExit | *exit % kExit : 0; }
 inline std::optional<ExitId> exit_of(__u32 code) {
   return code != 0 ? std::optional(code % kExit) : std::nullopt;
@@ -55,7 +58,9 @@ class FlowStore : public Forwarding {
       if (place != nullptr) *place = entry_of(flow, beat);
     }
     set.incomplete = complete ? 0 : 1;
-    complete&& list(set).empty() ? forget_flows(FlowSide::hosted, address) : write_set(address, set);
+    if (!complete) set.homecoming = {};
+    const bool needless = complete && set.homecoming.listens_until == 0 && list(set).empty();
+    needless ? forget_flows(FlowSide::hosted, address) : write_set(address, set);
   }
 
  protected:

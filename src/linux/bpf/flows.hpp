@@ -1,6 +1,7 @@
 #pragma once
 
 #include "linux/bpf/arithmetic.hpp"
+#include "linux/bpf/homecoming.hpp"
 
 // Keeps each of a phone's connections to the border where it began (docs/exits.md). The BPF programs, the
 // daemon and the simulator's kernel all compile this file. Times are in nanoseconds.
@@ -119,7 +120,7 @@ struct FlowSet {
     } else {
       Entry& rest = overflow[fingerprint % kFlowKinds];
       const bool overflowed = rest.counts(beat);
-      const bool may_be_old = incomplete != 0 || ((fingerprint & kFlowIsTcp) != 0 && !overflowed);
+      const bool may_be_old = incomplete != 0 || (!overflowed && looks_old(now, fingerprint));
       if (wraps && may_be_old && role != Role::opening) return {Course::guess, best * (1 - steering.holds)};
       place = room(beat, fingerprint, kOpenWays);
       if (place == nullptr) place = vacate(beat, fingerprint);
@@ -211,9 +212,16 @@ struct FlowSet {
   Entry rows[kRows][kWays];
   Entry overflow[kFlowKinds];  // the one exit of all the flows of a kind that found no room
   __u64 incomplete;            // the phone may have flows that began elsewhere, and are not here
+  Homecoming homecoming;
 
  private:
   friend struct FewFlows;
+
+  // Of a packet that opens no connection. A datagram in IPv6 loses nothing by another exit.
+  __attribute__((always_inline)) bool looks_old(__u64 now, __u32 fingerprint) {
+    if (fingerprint % kFlowKinds != kFlowIsV4) return (fingerprint & kFlowIsTcp) != 0;
+    return homecoming.holds(now, fingerprint / kFlowKinds);
+  }
 
   __attribute__((always_inline)) static bool bears_out_guess(const Entry* known, __u32 beat) {
     return known != nullptr && known->state == open && known->idle(beat) <= kGuessLife;

@@ -54,6 +54,8 @@ INLINE int drop(Drop why) {
   return TC_ACT_SHOT;
 }
 
+INLINE __u32 current_tick() { return helper<BPF_FUNC_ktime_get_ns, __u64>() >> kTickShift; }
+
 // A token bucket in one number: `paid` is when it will be full again.
 INLINE bool afford(__u64& paid, __u64 per_second, __u64 burst) {
   const __u64 price = 1'000'000'000 / per_second;

@@ -225,6 +225,8 @@ struct Tables {
   // The tick of the first frame that was left to the daemon since it last ran, or 0.
   __u32 unattended_since;
   __u32 has_rules;  // routing rules of others' that may apply to phones
+  // The sum of a MAC address and `unattended_since`, so each lapses when the daemon runs.
+  __u64 associations[kStations];
   RecentExit recent_exits[kRecentExits];
   FirstFragment first_fragments[kFirstFragments];
   FlowSet no_flows;  // what a new set is copied from, since the stack is too small
@@ -235,6 +237,8 @@ struct Tables {
 };
 
 inline __u32 spread(__u32 value) { return value * 0x9e3779b1 >> 16; }
+
+inline __u32 station_slot(__u64 mac) { return spread(spread(mac) + (mac >> 32)) % kStations; }
 
 inline __u32 talker_slot(__u32 index) { return spread(index) % kTalkers; }
 

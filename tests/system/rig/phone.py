@@ -48,6 +48,15 @@ class Phone(Node):
         with self.socket(socket.AF_PACKET, socket.SOCK_DGRAM) as link:
             link.sendto(request, ("wlan0", kind, 0, 0, octets(GATEWAY_MAC)))
 
+    def pin_gateway(self) -> None:
+        """Its kernel then never asks for it."""
+        self.run(f"ip neighbour replace {GATEWAY} lladdr {GATEWAY_MAC} dev wlan0 nud permanent")
+
+    def send_layer_2_update(self) -> None:
+        """A real access point does so in the name of each phone that associates."""
+        with self.socket(socket.AF_PACKET, socket.SOCK_RAW) as link:
+            link.sendto(b"\xff" * 6 + octets(self.mac) + bytes.fromhex("0006 0001af 810102"), ("wlan0", 0))
+
     def claim(self, address: str, router: Router) -> None:
         """Gets a chosen address as a phone from across a split does: by naming it."""
         self.address = address

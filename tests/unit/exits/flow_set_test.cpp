@@ -47,6 +47,25 @@ TEST_F(PhonesFlows, KeepTheirExitsWhileNewOnesTakeTheBest) {
   EXPECT_EQ(send(udp(2)).exit, kEast);
 }
 
+TEST_F(PhonesFlows, AreHeldAfterAGreetingUntilTheyPause) {
+  set_.homecoming.hear(now_);
+  EXPECT_EQ(send(udp(1)).action, Course::guess);
+  EXPECT_EQ(send(udp(2), Role::query).action, Course::send);
+  EXPECT_EQ(send(tcp(1), Role::opening).action, Course::send);
+  now_ += Homecoming::kCallResumes;
+  EXPECT_EQ(send(udp(1)).action, Course::send);
+}
+
+TEST_F(PhonesFlows, StayHeldThroughAPauseOnceTheyHaveRunLikeACall) {
+  set_.homecoming.hear(now_);
+  for (int datagram = 0; datagram < 20; ++datagram, now_ += 100'000'000)
+    ASSERT_EQ(send(udp(1)).action, Course::guess);
+  wait(5);
+  set_.homecoming.hear(now_);
+  wait(5);
+  EXPECT_EQ(send(udp(1)).action, Course::guess);
+}
+
 TEST_F(PhonesFlows, FollowThePhonesLotOnlyIfTheyAreNewTcpConnections) {
   send(tcp(1), Role::opening);
   for (__u32& lot : steering_.lots[1]) lot = kEast;
