@@ -28,10 +28,10 @@ bpf::Role role_of(const Packet& packet) {
   return segment && segment->syn && !segment->acknowledges ? bpf::Role::opening : bpf::Role::middle;
 }
 
-Buffer wrapped(Bytes frame, bpf::Course course) {
+Buffer wrapped(Bytes frame, bpf::Course course, Mac sender) {
   Writer out;
   if (course.exit != 0) out.u32(kWrapped | course.exit | (course.action == bpf::Course::guess ? kGuess : 0));
-  return with_wrapping(frame, out.bytes());
+  return with_wrapping(frame, out.bytes(), bpf::sender_tag(sender.number()));
 }
 
 bpf::Course course_of(const Packet& packet) {

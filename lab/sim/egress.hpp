@@ -12,7 +12,7 @@ uint32_t fingerprint_of(const Packet& packet);
 bpf::Role role_of(const Packet& packet);
 
 // The course is to send or to guess. One with no exit is no wrapping.
-Buffer wrapped(Bytes frame, bpf::Course course);
+Buffer wrapped(Bytes frame, bpf::Course course, Mac sender);
 bpf::Course course_of(const Packet& packet);
 
 // Tells the phone that the packet's connection is over. A reset has no answer, and only IPv4 is ever ended.

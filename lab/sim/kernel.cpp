@@ -149,7 +149,8 @@ bool Kernel::let_out(Ipv4 address, const Packet& packet) {
   if (role_of(packet) == bpf::Role::opening)
     provider_.on_syn(flow_clock(), 0, address.value ^ uint32_t{Reader(packet.payload).u16()} << 16);
   return sets(FlowSide::let_out)[address].let_out(flow_clock(), fingerprint_of(packet), role_of(packet),
-                                                  course_of(packet).action == bpf::Course::guess);
+                                                  course_of(packet).action == bpf::Course::guess,
+                                                  bpf::mark_of(packet.sender_tag));
 }
 
 void Kernel::route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) {

@@ -283,7 +283,7 @@ void Machine::take_from_phone(Ipv4 sender, const Packet& packet, Bytes frame) {
     return;
   }
   if (course.action == bpf::Course::send || course.exit != 0) {
-    const Buffer out = wrapped(frame, course);
+    const Buffer out = wrapped(frame, course, packet.from);
     forward(Port::access, parse_packet(out).value(), out);
   }
   if (course.action != bpf::Course::guess || !daemon_ || kernel_.restarting()) return;

@@ -126,6 +126,7 @@ std::optional<Packet> parse_packet(Bytes frame) {
     option += kDetourOption;
   }
   if (header > option) packet.wrapping = ip.first(header).subspan(option + kFraming);
+  if (header > option && !packet.v6) packet.sender_tag = load_big_u16(&ip[option + 2]);
   return packet;
 }
 
@@ -136,14 +137,14 @@ Buffer with_options(Bytes frame, const Packet& packet, Bytes detour, Bytes wrapp
   const auto protocol = static_cast<uint8_t>(packet.protocol);
   Writer out;
   out.put(frame.first(kEthernetHeader + plain));
-  const auto add = [&](Bytes option, uint8_t next_header) {
+  const auto add = [&](Bytes option, uint8_t next_header, uint16_t sender_tag) {
     if (option.empty()) return;
     if (packet.v6) out.u8(next_header).u8(option.size() / 8).u8(kWrappingOption6).u8(option.size());
-    if (!packet.v6) out.u8(kWrappingOption4).u8(kFraming + option.size()).zeros(2);
+    if (!packet.v6) out.u8(kWrappingOption4).u8(kFraming + option.size()).u16(sender_tag);
     out.put(option);
   };
-  add(detour, wrapping.empty() ? protocol : kDestinationOptions);
-  add(wrapping, protocol);
+  add(detour, wrapping.empty() ? protocol : kDestinationOptions, 0);
+  add(wrapping, protocol, packet.sender_tag);
   const size_t added = out.size() - kEthernetHeader - plain;
   Buffer result = out.put(packet.payload).take();
   uint8_t* ip = &result[kEthernetHeader];
@@ -161,8 +162,9 @@ Buffer with_options(Bytes frame, const Packet& packet, Bytes detour, Bytes wrapp
 
 }  // namespace
 
-Buffer with_wrapping(Bytes frame, Bytes wrapping) {
-  const Packet packet = parse_packet(frame).value();
+Buffer with_wrapping(Bytes frame, Bytes wrapping, uint16_t sender_tag) {
+  Packet packet = parse_packet(frame).value();
+  packet.sender_tag = sender_tag;
   return with_options(frame, packet, packet.detour, wrapping);
 }
 

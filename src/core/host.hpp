@@ -116,6 +116,8 @@ class Forwarding {
   virtual ProviderTraffic take_provider_traffic() { return {}; }                 // since the last call
   virtual std::vector<Ipv4> phones_with_flows(FlowSide /*side*/) { return {}; }  // or whose flows have lapsed
   virtual std::vector<Flow> flows(FlowSide /*side*/, Ipv4 /*address*/) { return {}; }
+  // In place of its exit, a flow that any border has let out shows which phones sent it, if that is known.
+  virtual bool is_anothers(const Flow& /*let_out*/, Mac /*phone*/) const { return false; }
   // Adds or replaces those flows of a hosted phone. Unless `complete`, it may have others. The kernel also
   // suspects that once the phone has asked for its gateway, until it is next told so.
   virtual void bind_flows(Ipv4 /*address*/, std::span<const Flow> /*flows*/, bool /*complete*/) {}

@@ -251,6 +251,7 @@ void Exits::on_let_out(ExitId border, const LetOut::Phone& phone) {
   Guest& guest = guests_.at(phone.address);
   std::vector<ToldFlow> news;
   for (ToldFlow& flow : heard(phone.flows)) {
+    if (forwarding_.is_anothers(flow, guest.phone)) continue;
     flow.exit = border;
     const bool may_have_moved = flow.overflow() || flow.opening || (!flow.tcp() && flow.idle > kLately);
     ((may_have_moved || guest.complete) && guest.stale.size() < kMaxFlows ? guest.stale : news)
@@ -328,8 +329,8 @@ void Exits::review(Guest& guest, std::vector<ToldFlow> news) {
   guest.review.set(context_.timers, due, [this, &guest] { review(guest); });
 }
 
-// A border goes by address and port alone, so it may name a rival phone's flow, or one that has since been
-// ended. It cannot overrule the old router, nor move a flow that is in use here.
+// A border may name a flow that has since been ended, or a rival phone's that it got with no wrapping. It
+// cannot overrule the old router, nor move a flow that is in use here.
 void Exits::take_borders_word(Guest& guest, const std::vector<Flow>& known,
                               std::vector<ToldFlow>& news) const {
   for (const ToldFlow& flow : std::exchange(guest.stale, {})) {

@@ -18,8 +18,7 @@ std::vector<LetOut::Phone> let_out_for(Forwarding& forwarding, std::span<const I
   Writer measure;
   for (const Ipv4 address : addresses) {
     LetOut::Phone phone{address};
-    for (const Flow& flow : forwarding.flows(FlowSide::let_out, address))
-      phone.flows.emplace_back(told(flow)).exit.reset();
+    for (const Flow& flow : forwarding.flows(FlowSide::let_out, address)) phone.flows.push_back(told(flow));
     wire::put(measure, phone);
     if (!phones.empty() && kAnswerHeader + measure.bytes().size() > mesh::kMaxPayload) break;
     phones.push_back(std::move(phone));

@@ -58,7 +58,7 @@ struct AskBorder {
 struct LetOut {
   struct Phone {
     Ipv4 address;
-    std::vector<ToldFlow> flows;  // their exit is the sender
+    std::vector<ToldFlow> flows;  // as Forwarding::is_anothers takes them
     auto fields() { return std::tie(address, flows); }
   };
 

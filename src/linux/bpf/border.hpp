@@ -97,14 +97,26 @@ INLINE __u32 exit_of_network(const Packet& packet) {
 
 enum class Passage : __u32 { refused, usual, after_pause };
 
+// The sender's mark_of(), with Wrapping::kGuess if the packet has that. It must not be unwrapped yet.
+INLINE __u32 origin_of(__sk_buff* frame, const Packet& packet) {
+  __u16 tag = 0;
+  if (!packet.v6 && packet.wrapped) load(frame, ETH_HLEN + sizeof(iphdr) + 2, tag);
+  const __u32 mark =
+      mark_of(packet.v6 || packet.wrapped ? swapped(tag) : tag_of_holder(packet.source.words[3]));
+  return mark | (packet.wrapping.word & Wrapping::kGuess);
+}
+
+INLINE bool is_guess(__u32 origin) { return (origin & Wrapping::kGuess) != 0; }
+
 template <typename Set>
-INLINE Passage pass_by(Set* set, __u32 fingerprint, Role role, bool guess) {
+INLINE Passage pass_by(Set* set, __u32 fingerprint, Role role, __u32 origin) {
+  const bool guess = is_guess(origin);
   if (set == nullptr) return guess ? Passage::refused : Passage::usual;
   const __u64 now = flow_clock();
   const __u32 beat = FlowSet::beat_of(now);
   const FlowSet::Entry* flow = set->find(beat, fingerprint);
   const Passage passage = flow != nullptr && flow->idle(beat) > 1 ? Passage::after_pause : Passage::usual;
-  return set->let_out(now, fingerprint, role, guess) ? passage : Passage::refused;
+  return set->let_out(now, fingerprint, role, guess, origin % kExit) ? passage : Passage::refused;
 }
 
 VERIFIED_ONCE __u32 place_among_few(__u32 owner, __u32 fingerprint, bool needed) {
@@ -122,22 +134,23 @@ VERIFIED_ONCE bool outgrow_few_flows(__u32 owner) {
   return true;
 }
 
-VERIFIED_ONCE Passage pass_by_few_flows(__u32 owner, __u64 place, __u32 fingerprint, Role role, bool guess) {
+VERIFIED_ONCE Passage pass_by_few_flows(__u32 owner, __u64 place, __u32 fingerprint, Role role,
+                                        __u32 origin) {
   auto* few = lookup<FewFlows>(&few_let_out, &owner);
   return pass_by(few != nullptr && place < FewFlows::kMost ? &few->places[place] : nullptr, fingerprint, role,
-                 guess);
+                 origin);
 }
 
-VERIFIED_ONCE Passage let_flow_out(__u32 owner, __u32 fingerprint, Role role, bool guess) {
+VERIFIED_ONCE Passage let_flow_out(__u32 owner, __u32 fingerprint, Role role, __u32 origin) {
   FlowSet* set = lookup<FlowSet>(&let_out_flows, &owner);
   if (set == nullptr) {
-    const bool needs_place = !guess && role != Role::query;
+    const bool needs_place = !is_guess(origin) && role != Role::query;
     const __u32 place = place_among_few(owner, fingerprint, needs_place);
     if (!needs_place || place < FewFlows::kMost || !outgrow_few_flows(owner))
-      return pass_by_few_flows(owner, place, fingerprint, role, guess);
+      return pass_by_few_flows(owner, place, fingerprint, role, origin);
     set = lookup<FlowSet>(&let_out_flows, &owner);
   }
-  return pass_by(set, fingerprint, role, guess);
+  return pass_by(set, fingerprint, role, origin);
 }
 
 // Segments stray to a wrong border only for a moment. If one comes again after a pause, this is its exit, and
@@ -155,14 +168,13 @@ VERIFIED_ONCE int time_handshake(__u32 server, __u32 fingerprint, bool answer) {
 }
 
 // Records the flow, so that its phone's next router can find it. False if the packet is a wrong guess.
-INLINE bool may_let_out(__sk_buff* frame, const Packet& packet) {
+INLINE bool may_let_out(__sk_buff* frame, const Packet& packet, __u32 origin) {
   const __u32 owner = owner_of(packet, packet.source);
   // A UDP flow is all of a socket's peers, and the others may have another exit.
   if (owner == 0 || (packet.protocol != IPPROTO_TCP && exit_of_network(packet) != 0)) return true;
   const FlowOfPacket flow = flow_of(frame, packet, owner);
-  const bool guess = packet.wrapping.has(Wrapping::kGuess);
-  const Passage passage = let_flow_out(owner, flow.fingerprint, flow.role, guess);
-  if (!guess && passage == Passage::after_pause) allow_reset(frame, packet, flow.fingerprint);
+  const Passage passage = let_flow_out(owner, flow.fingerprint, flow.role, origin);
+  if (!is_guess(origin) && passage == Passage::after_pause) allow_reset(frame, packet, flow.fingerprint);
   if (flow.role == Role::opening) time_handshake(packet.destination.words[3], flow.fingerprint, false);
   return passage != Passage::refused;
 }

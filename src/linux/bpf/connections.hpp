@@ -18,6 +18,12 @@ INLINE __u32 owner_of(const Packet& packet, const Address& address) {
   return index != kOutside && index != kGateway ? tables.pool + index : 0;
 }
 
+// The sender_tag() of the phone that an IPv4 address is delivered to, or 0.
+VERIFIED_ONCE __u32 tag_of_holder(__u32 address) {
+  const __u64 mac = mac_of_holder(swapped(address) - tables.pool);
+  return mac != 0 ? sender_tag(swapped(mac) >> 16) : 0;
+}
+
 // As Packet::ports, with a ping's identifier for both.
 INLINE __u32 ports_or_identifier(__sk_buff* frame, const Packet& packet) {
   if (packet.protocol != (packet.v6 ? IPPROTO_ICMPV6 : IPPROTO_ICMP)) return packet.ports(frame);

@@ -20,12 +20,13 @@ struct FewFlows {
       return entry.fingerprint == fingerprint && entry.lives(beat) ? &entry : nullptr;
     }
 
-    __attribute__((always_inline)) bool let_out(__u64 now, __u32 fingerprint, Role role, bool guess) {
+    __attribute__((always_inline)) bool let_out(__u64 now, __u32 fingerprint, Role role, bool guess,
+                                                __u32 mark = 0) {
       if (role == Role::query) return true;
       const __u32 beat = FlowSet::beat_of(now);
       const Entry* known = find(beat, fingerprint);
       if (guess && !FlowSet::bears_out_guess(known, beat)) return false;
-      entry = FlowSet::after_use(FlowSet::as_let_out(known, fingerprint, role), beat, role);
+      entry = FlowSet::after_use(FlowSet::as_let_out(known, fingerprint, role, mark), beat, role);
       return true;
     }
 

@@ -43,6 +43,12 @@ class FlowStore : public Forwarding {
  public:
   std::vector<Flow> flows(FlowSide side, Ipv4 address) final { return list(read_set(side, address)); }
 
+  bool is_anothers(const Flow& let_out, Mac phone) const final {
+    const __u32 marks = let_out.exit.value_or(0);
+    const __u32 own = mark_of(sender_tag(phone.number()));
+    return marks != 0 && phone != Mac{} && (marks & own) != own;
+  }
+
   void bind_flows(Ipv4 address, std::span<const Flow> flows, bool complete) final {
     FlowSet set = read_set(FlowSide::hosted, address);
     const __u32 beat = FlowSet::beat_of(flow_clock());

@@ -52,6 +52,13 @@ __attribute__((always_inline)) inline __u32 fingerprint_of(bool v6, __u8 protoco
          (v6 ? 0 : kFlowIsV4);
 }
 
+// Tells two phones with one address apart, in a wrapping. 0 names nobody.
+__attribute__((always_inline)) inline __u32 sender_tag(__u16 end_of_mac) { return end_of_mac % 4096 + 1; }
+
+// In place of a flow's exit, a border keeps the union of its senders' marks. A mark is twelve bits and their
+// complement, so none is a part of another.
+__attribute__((always_inline)) inline __u32 mark_of(__u32 tag) { return tag * 4095 % kExit; }
+
 // What becomes of a phone's packet for the internet, at the phone's router.
 struct Course {
   enum Action : __u32 {
@@ -148,12 +155,13 @@ struct FlowSet {
   }
 
   // At a border, in the set of what it has let out. False if the packet is a wrong guess.
-  __attribute__((always_inline)) bool let_out(__u64 now, __u32 fingerprint, Role role, bool guess) {
+  __attribute__((always_inline)) bool let_out(__u64 now, __u32 fingerprint, Role role, bool guess,
+                                              __u32 mark = 0) {
     if (role == Role::query) return true;
     const __u32 beat = beat_of(now);
     Entry* place = find(beat, fingerprint);
     if (guess && !bears_out_guess(place, beat)) return false;
-    Entry entry = as_let_out(place, fingerprint, role);
+    Entry entry = as_let_out(place, fingerprint, role, mark);
     if (place == nullptr) place = room(beat, fingerprint, kWays);
     if (place == nullptr) place = vacate(beat, fingerprint);
     if (place == nullptr) {
@@ -227,9 +235,11 @@ struct FlowSet {
     return known != nullptr && known->state == open && known->idle(beat) <= kGuessLife;
   }
 
-  __attribute__((always_inline)) static Entry as_let_out(const Entry* known, __u32 fingerprint, Role role) {
+  __attribute__((always_inline)) static Entry as_let_out(const Entry* known, __u32 fingerprint, Role role,
+                                                         __u32 mark) {
     Entry entry{.fingerprint = fingerprint, .exit = kExit};
     if (known != nullptr) entry = *known;
+    entry.exit |= mark;
     // A SYN may yet be repeated by another exit.
     entry.state = role == Role::opening ? only_syn : open;
     return entry;

@@ -55,9 +55,10 @@ INLINE Outcome leave_here(__sk_buff* frame, Packet& packet) {
   const bool named = packet.wrapping.has(kExit);
   int verdict = kNoWay;
   if (tables.way_out == WayOut::open) {
+    const __u32 origin = origin_of(frame, packet);
     if (!unwrap(frame, packet)) return {drop(not_routable)};
     packet.hide_from_verifier(frame);
-    if (!may_let_out(frame, packet)) return {drop(wrong_guess)};
+    if (!may_let_out(frame, packet, origin)) return {drop(wrong_guess)};
     packet.hide_from_verifier(frame);
     if (named && is_for_router(packet) && !suits_router(frame, packet)) return {drop(management)};
     limit_window(frame, packet);

@@ -26,7 +26,7 @@ struct Wrapping {
 constexpr __u32 kIcmpHeader = 8;
 constexpr int kWrappingBytes = 8;
 // What comes before it: an option of IPv4, or one alone in a Destination Options header (RFC 4727).
-constexpr __u32 kFraming4 = 158U << 24 | kWrappingBytes << 16;
+constexpr __u32 kFraming4 = 158U << 24 | kWrappingBytes << 16;  // and a sender_tag()
 constexpr __u32 kFraming6 = 0x1e << 8 | sizeof(Wrapping);
 // An Itinerary travels in the same way, ahead of any Wrapping.
 constexpr int kDetourBytes = 24;
@@ -114,7 +114,7 @@ struct Packet {
     length = swapped(header.tot_len);
     options = header.ihl * 4U > sizeof header;
     if (options) load(frame, offset + sizeof header, option);
-    wrapped = option[0] == swapped(kFraming4);
+    wrapped = (option[0] & swapped(0xffff0000)) == swapped(kFraming4);
     if (option[0] == swapped(kDetourFraming4)) wrapping = {Wrapping::kBehindDetour};
     if (wrapped) {
       wrapping = {swapped(option[1])};

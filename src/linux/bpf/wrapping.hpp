@@ -1,5 +1,6 @@
 #pragma once
 
+#include "linux/bpf/connections.hpp"
 #include "linux/bpf/frames.hpp"
 
 // Puts a Wrapping into a packet's own IP header, and takes it off. The frame has an Ethernet header and no
@@ -34,7 +35,8 @@ INLINE bool set_wrapped(__sk_buff* frame, Packet& packet, bool wrapped) {
   packet.length += growth;
   if (packet.payload != 0) packet.payload += growth;
   if (!packet.v6) {
-    Wrapped<iphdr> all{{}, swapped(kFraming4), swapped(packet.wrapping.word)};
+    const __u32 tag = wrapped ? tag_of_holder(packet.source.words[3]) : 0;
+    Wrapped<iphdr> all{{}, swapped(kFraming4 | tag), swapped(packet.wrapping.word)};
     if (!load(frame, ETH_HLEN, all.header)) return false;
     all.header.tot_len = stated_length(frame->len - ETH_HLEN);
     return store_header(frame, all, wrapped);
