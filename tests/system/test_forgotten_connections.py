@@ -84,6 +84,18 @@ def test_a_rebooted_border_resets_a_connection_that_sent_during_its_start(net: N
         phone.wait_to_ping(SERVER)
 
 
+@pytest.mark.parametrize("borders", [1, 3])
+def test_a_border_resets_a_forgotten_connection_that_never_pauses(net: Network, borders: int) -> None:
+    with doomed_connection(net, borders) as (border, phone, near):
+        near.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for option, value in [(socket.TCP_KEEPIDLE, 1), (socket.TCP_KEEPINTVL, 1), (socket.TCP_KEEPCNT, 100)]:
+            near.setsockopt(socket.IPPROTO_TCP, option, value)
+        change_address(border)
+        phone.wait_to_ping(SERVER)
+        with pytest.raises(ConnectionResetError):
+            near.recv(1)
+
+
 def test_an_uplink_that_loses_one_address_keeps_the_connections_of_another(net: Network) -> None:
     district = Providers(net)
     border, other_server = district.borders[0], "203.0.113.2"

@@ -95,7 +95,7 @@ INLINE __u32 exit_of_network(const Packet& packet) {
   return exit != nullptr && !packet.options && index_of(packet, packet.source) != kOutside ? *exit : 0;
 }
 
-enum class Passage : __u32 { refused, usual, after_pause };
+enum class Passage : __u32 { refused, usual, lasting };
 
 // The sender's mark_of(), with Wrapping::kGuess if the packet has that. It must not be unwrapped yet.
 INLINE __u32 origin_of(__sk_buff* frame, const Packet& packet) {
@@ -115,7 +115,11 @@ INLINE Passage pass_by(Set* set, __u32 fingerprint, Role role, __u32 origin) {
   const __u64 now = flow_clock();
   const __u32 beat = FlowSet::beat_of(now);
   const FlowSet::Entry* flow = set->find(beat, fingerprint);
-  const Passage passage = flow != nullptr && flow->idle(beat) > 1 ? Passage::after_pause : Passage::usual;
+  const Passage passage = flow != nullptr && flow->idle(beat) > 1 ? Passage::lasting : Passage::usual;
+  // A busy connection is dated only every second beat, so that it too is found to last.
+  if (flow != nullptr && passage == Passage::usual && fingerprint % kFlowKinds == (kFlowIsTcp | kFlowIsV4) &&
+      role == Role::middle && flow->state == FlowSet::open)
+    return passage;
   return set->let_out(now, fingerprint, role, guess, origin % kExit) ? passage : Passage::refused;
 }
 
@@ -153,8 +157,8 @@ VERIFIED_ONCE Passage let_flow_out(__u32 owner, __u32 fingerprint, Role role, __
   return pass_by(set, fingerprint, role, origin);
 }
 
-// Segments stray to a wrong border only for a moment. If one comes again after a pause, this is its exit, and
-// it is in vain unless the kernel has its translation.
+// Segments stray to a wrong border only for a moment. If they still come two beats later, this is its exit,
+// and it is in vain unless the kernel has its translation.
 INLINE void allow_reset(__sk_buff* frame, const Packet& packet, __u32 fingerprint) {
   if (fingerprint % kFlowKinds != (kFlowIsTcp | kFlowIsV4)) return;
   if (packet.wrapping.has(kExit) || tables.steering.wraps == 0) store(frame, ETH_ALEN, swapped(kMayReset));
@@ -174,7 +178,7 @@ INLINE bool may_let_out(__sk_buff* frame, const Packet& packet, __u32 origin) {
   if (owner == 0 || (packet.protocol != IPPROTO_TCP && exit_of_network(packet) != 0)) return true;
   const FlowOfPacket flow = flow_of(frame, packet, owner);
   const Passage passage = let_flow_out(owner, flow.fingerprint, flow.role, origin);
-  if (!is_guess(origin) && passage == Passage::after_pause) allow_reset(frame, packet, flow.fingerprint);
+  if (!is_guess(origin) && passage == Passage::lasting) allow_reset(frame, packet, flow.fingerprint);
   if (flow.role == Role::opening) time_handshake(packet.destination.words[3], flow.fingerprint, false);
   return passage != Passage::refused;
 }
