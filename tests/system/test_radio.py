@@ -4,6 +4,7 @@ counts instructions, so these tests alone may assert times."""
 import itertools
 import re
 import signal
+import socket
 import time
 
 import pytest
@@ -18,6 +19,7 @@ pytestmark = pytest.mark.radio
 
 SERVER, SERVER6 = "198.51.100.1", "2001:db8:ffff::1"
 POOL6 = "2001:db8::/46"
+ETH_P_802_2 = 4
 COVETED = "100.64.0.77"
 
 
@@ -141,6 +143,23 @@ def test_a_quiet_wpa3_phone_is_found_by_its_handshake_where_it_is_still_listed(n
     phone.roam(home)
     assert pings.after_connection(phone) < 0.1
     assert home.hostapd.output().count("AP-STA-CONNECTED") == 1
+
+
+@pytest.mark.parametrize("security", SECURITY)
+def test_an_access_point_that_still_lists_a_phone_sends_a_layer_2_update_when_it_returns(net: Network, security: str) -> None:
+    """The programs go by that while the daemon is stopped."""
+    town = Town(net, 3, security)
+    town.start()
+    _, home, away = town.routers
+    phone = quiet_phone(town, home)
+    home.kill()
+    phone.roam(away)
+    with home.socket(socket.AF_PACKET, socket.SOCK_RAW) as bridge:
+        bridge.bind(("br-guest", ETH_P_802_2))
+        bridge.settimeout(5)
+        assert home.lists(phone)
+        phone.roam(home)
+        assert bridge.recv(99)[6:12].hex(":") == phone.mac
 
 
 def test_a_phone_is_told_of_the_nearest_access_points_and_then_first_of_where_phones_go(net: Network) -> None:
