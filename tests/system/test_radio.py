@@ -19,7 +19,7 @@ pytestmark = pytest.mark.radio
 
 SERVER, SERVER6 = "198.51.100.1", "2001:db8:ffff::1"
 POOL6 = "2001:db8::/46"
-ETH_P_802_2 = 4
+ETH_P_ALL, ETH_P_802_2 = 3, 4
 COVETED = "100.64.0.77"
 
 
@@ -146,7 +146,8 @@ def test_a_quiet_wpa3_phone_is_found_by_its_handshake_where_it_is_still_listed(n
 
 
 @pytest.mark.parametrize("security", SECURITY)
-def test_an_access_point_that_still_lists_a_phone_sends_a_layer_2_update_when_it_returns(net: Network, security: str) -> None:
+def test_an_access_point_that_still_lists_a_phone_sends_a_layer_2_update_when_it_returns(
+        net: Network, security: str) -> None:
     """The programs go by that while the daemon is stopped."""
     town = Town(net, 3, security)
     town.start()
@@ -155,11 +156,12 @@ def test_an_access_point_that_still_lists_a_phone_sends_a_layer_2_update_when_it
     home.kill()
     phone.roam(away)
     with home.socket(socket.AF_PACKET, socket.SOCK_RAW) as bridge:
-        bridge.bind(("br-guest", ETH_P_802_2))
+        bridge.bind(("br-guest", ETH_P_ALL))
         bridge.settimeout(5)
         assert home.lists(phone)
         phone.roam(home)
-        assert bridge.recv(99)[6:12].hex(":") == phone.mac
+        senders = (bridge.recvfrom(1)[1] for _ in itertools.count())
+        assert next(mac for _, kind, _, _, mac in senders if kind == ETH_P_802_2).hex(":") == phone.mac
 
 
 def test_a_phone_is_told_of_the_nearest_access_points_and_then_first_of_where_phones_go(net: Network) -> None:

@@ -45,7 +45,8 @@ def walk(district: Providers, phone: Phone, to: Router, nearest: Router) -> None
 
 @pytest.mark.parametrize("fault", ["paused", "killed"])
 @pytest.mark.parametrize("sign", ["arp", "association"])
-def test_a_call_keeps_its_exit_when_its_phone_returns_to_a_stopped_daemon(net: Network, fault: str, sign: str) -> None:
+def test_a_call_keeps_its_exit_when_its_phone_returns_to_a_stopped_daemon(
+        net: Network, fault: str, sign: str) -> None:
     district = Providers(net)
     phone, border = district.start(), district.borders[0]
     walk(district, phone, border, border)
