@@ -1,13 +1,12 @@
 """While a daemon is stopped, its kernel must tell a new flow from one that a phone brings back."""
 
 import contextlib
-import socket
 import time
 from typing import Iterator
 
 import pytest
 
-from rig import GATEWAY, GATEWAY_MAC, Network, Node, Phone, Router, wait_for
+from rig import GATEWAY, GATEWAY_MAC, Network, Phone, Router, wait_for
 from rig.border import SERVER
 from rig.packets import Capture, arp_request
 from rig.providers import Call, Providers
@@ -21,26 +20,11 @@ def killed(router: Router) -> Iterator[None]:
     router.start()
 
 
-def open_udp_flow(server: Node, phone: Phone) -> None:
-    """It repeats its first datagram, as a handshake does."""
-    with server.socket(kind=socket.SOCK_DGRAM) as far, phone.socket(kind=socket.SOCK_DGRAM) as near:
-        far.bind((SERVER, 0))
-        far.settimeout(0.4)
-
-        def arrives() -> bool:
-            near.sendto(b"hello", far.getsockname())
-            with contextlib.suppress(TimeoutError):
-                return bool(far.recv(9))
-            return False
-
-        wait_for("a new flow to get out", arrives)
-
-
 def walk(district: Providers, phone: Phone, to: Router, nearest: Router) -> None:
     phone.roam(to)
     phone.pin_gateway()
     district.wait_for_exit(phone, nearest)
-    open_udp_flow(district.server, phone)
+    Call(district.server, SERVER, phone, insists=True).close()
 
 
 @pytest.mark.parametrize("fault", ["paused", "killed"])
@@ -53,7 +37,7 @@ def test_a_call_keeps_its_exit_when_its_phone_returns_to_a_stopped_daemon(
     with contextlib.ExitStack() as stack:
         with border.paused() if fault == "paused" else killed(border):
             walk(district, phone, district.lamps[1], district.borders[1])
-            call = stack.enter_context(contextlib.closing(Call(district.server, SERVER, phone)))
+            call = stack.enter_context(contextlib.closing(Call(district.server, SERVER, phone, insists=True)))
             phone.leave()
             phone.associate(border)
             phone.pin_gateway()
@@ -75,4 +59,4 @@ def test_a_phone_that_only_checks_its_gateway_opens_a_udp_flow_while_no_daemon_r
     walk(district, phone, border, border)
     border.kill()
     phone.ask_for_gateway()
-    open_udp_flow(district.server, phone)
+    Call(district.server, SERVER, phone, insists=True).close()

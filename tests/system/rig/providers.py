@@ -1,6 +1,7 @@
 """A district with three borders, each with a NAT of its own, and connections that show which they left by."""
 
 import contextlib
+import select
 import socket
 import time
 from dataclasses import dataclass
@@ -53,12 +54,18 @@ def seen_as(server: Node, client: Node) -> str | None:
 class Call:
     """A datagram each way at every step. As in a real call, the server hears only the address that began it."""
 
-    def __init__(self, server: Node, address: str, phone: Node) -> None:
+    def __init__(self, server: Node, address: str, phone: Node, insists: bool = False) -> None:
+        """If it insists, it repeats its first datagram as a handshake does."""
         self.near, self.far = (node.socket(family_of(address), socket.SOCK_DGRAM) for node in [phone, server])
         self.far.bind((address, 0))
         self.far.settimeout(5)
         self.near.connect(self.far.getsockname())
-        self.near.send(b"hello")
+
+        def begin() -> bool:
+            self.near.send(b"-1")
+            return not insists or bool(select.select([self.far], [], [], 0.4)[0])
+
+        wait_for("the call's first datagram to get out", begin)
         caller = self.far.recvfrom(9)[1]
         self.far.connect(caller)
         self.client_seen_as: str = caller[0]
