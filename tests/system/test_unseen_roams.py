@@ -6,7 +6,7 @@ from typing import Iterator
 
 import pytest
 
-from rig import GATEWAY, GATEWAY_MAC, Network, Phone, Router, wait_for
+from rig import GATEWAY, GATEWAY_MAC, Network, Phone, Router
 from rig.border import SERVER
 from rig.packets import Capture, arp_request
 from rig.providers import Call, Providers
