@@ -46,7 +46,24 @@ A Hello now overrides the terms only at a router that has caught up and is apart
 and one with the router as it runs: the same test, with `of_key`. If the district then takes that key after all, by reloads that this router misses, it needs a reload like any other that missed them.
 
 **Left.** A router that hears the straggler before any other still follows, and by reading so does one that hears it over 2 s before it gets the district's notices. It has the same disk and gets the same packets in two histories:
-the district has made only the first switch, and the straggler is its only member in range; or the district has undone it. In the first it must follow. `test_nor_when_it_hears_that_router_before_any_other` is expected to fail.
+the district has made only the first switch, and the straggler is its only member in range; or the district has undone it. In the first it must follow. The last section mends that at the straggler.
 
 A change of key that reloads have undone is also still followed, since reloads leave no notice. The tester of the operator's fixes (a model) found that, and no fix was tried.
 `test_a_router_does_not_follow_a_change_of_key_that_reloads_have_undone` is expected to fail.
+
+## The straggler keeps quiet
+
+The late router cannot tell those two histories apart, but it need not follow at once in either. Once most of the district has made a switch, that majority will fetch it. So **a router that has seen the majority since its last switch
+repeats orders only while it is with the majority.** An undoing that is not forced needs over half of the routers, so a majority knows of it. `state_dir/completed` keeps that through a restart.
+
+| Option, judged by argument | Why it lost |
+|---|---|
+| Only a majority ever repeats an order | A forced switch, a district of two, or an order that a cut stopped halfway would never be completed. |
+| The order says how many routers took part, and all must be together | The last of those cases stays. |
+| Repeat only until the first restart | After a forced switch, one power cut would strand the rest. |
+
+**Cost.** A late router beside a small fragment waits until that rejoins the rest. If it is itself their only bridge, it needs `switch --force`.
+
+**Left.** A straggler that is lost in the seconds between its own switch and the majority's return still repeats the order. To it, that looks the same as a switch that stopped halfway, which it must spread.
+
+**Tests.** `test_a_router_makes_no_switch_that_was_undone_though_it_hears_only_a_straggler`, and `Switchover.*`.

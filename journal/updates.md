@@ -45,6 +45,16 @@ A real daemon that fetched and passed on 2.1 MB went from 6,932 to 6,964 kB at i
 The test of refusals passed, but took 84 s. A router that is given a bundle stops serving while it checks it, and so forgot what a neighbour had asked for.
 The neighbour waited 15 s and then shunned it for a minute. A router that has forgotten now says so in its next offer.
 
+## A router that missed an update, when a later one has stopped
+
+Routers passed on only the latest bundle, so such a router kept its old program and settings. Now a bundle that reaches wave 3 is *proven*, and gets a second name by a hard link.
+While the latest has stopped, a second spreader serves and fetches that file, and a router that runs something older installs it, with the usual trial. It is fetched before the stopped one, so that a link still gives only one share.
+
+It costs room for a second bundle while an update is under way. A router that runs into trouble with a live update drops it, and fetches it again if that update stops.
+
+Only this was built. Having the one spreader go back would break the rule that serials only rise, and needs a record of every stopped bundle. Keeping whatever a router has installed
+would spread, with no waves, a bundle that only the lead had tried.
+
 ## The files of an update
 
 One release starts the next, so these names in `state_dir/update` must last:
@@ -52,6 +62,7 @@ One release starts the next, so these names in `state_dir/update` must last:
 | Name | Holds |
 |---|---|
 | `bundle`, `waves` | The latest bundle, or its start; how far it may be installed |
+| `proven` | The last bundle that reached wave 3 |
 | `next/`, `trial/`, `current/`, `failed/` | An update that is unpacked, on trial, in use, or given up. Each step is a rename. |
 | In those: `tidemeshd`, `settings.toml`, `note` | The update; its serial, its trial's length, and the earlier ailments |
 | `replaces`, `started`, `why` | The installed program's CRC-32; the trial's boots since its last clean stop, one a line; why it failed |

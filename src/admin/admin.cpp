@@ -23,8 +23,14 @@ Admin::Admin(Context& context, babel::Speaker& speaker, mesh::Mesh& mesh, mesh::
       records(context),
       replicator(context, mesh, channels_, records),
       border(context, speaker, standings, known_borders),
-      switchover(context, records, [this] { return views.status(); }),
-      spreader(context, speaker, mesh, channels_),
+      switchover(
+          context, records, [this] { return views.status(); },
+          [this] {
+            return StatusView{.routers = survey.routed().size(), .known_routers = views.seats().size()}
+                .apart();
+          }),
+      spreader(context, speaker, mesh, channels_, Spreader::Role::latest),
+      proven_spreader(context, speaker, mesh, channels_, Spreader::Role::proven),
       membership(context, records, [this, &speaker] {
         speaker.on_borders_listed();
         border.review();
@@ -35,7 +41,9 @@ void Admin::poll() {
   switchover.poll();
   membership.poll();
   replicator.poll();
-  spreader.poll();
+  proven_spreader.poll(true);
+  // Together they would take twice the share of a link.
+  spreader.poll(!proven_spreader.fetching());
 }
 
 void Admin::on_neighbour_up(NeighbourId neighbour, RouterId id) {
@@ -43,6 +51,7 @@ void Admin::on_neighbour_up(NeighbourId neighbour, RouterId id) {
   acquaintances.on_neighbour_up(neighbour);
   replicator.on_neighbour_up(neighbour);
   spreader.on_neighbour_up(neighbour);
+  proven_spreader.on_neighbour_up(neighbour);
 }
 
 void Admin::on_neighbour_down(NeighbourId neighbour) {
@@ -51,6 +60,7 @@ void Admin::on_neighbour_down(NeighbourId neighbour) {
   acquaintances.on_neighbour_down(id);
   replicator.on_neighbour_down(neighbour);
   spreader.on_neighbour_down(neighbour);
+  proven_spreader.on_neighbour_down(neighbour);
   survey.echo.on_neighbour_down(neighbour);
 }
 
@@ -67,6 +77,9 @@ bool Admin::on_direct(NeighbourId from, Reader in) {
 void Admin::on_parcel(NeighbourId from, Bytes message) {
   Reader in(message);
   const auto topic = static_cast<Topic>(in.u8());
+  // Each spreader ignores what is about the other's bundle.
+  Reader same = in;
+  dispatch(proven_spreader, from, topic, same);
   const bool taken = dispatch(acquaintances, from, topic, in) || dispatch(survey.echo, from, topic, in) ||
                      dispatch(tracer, from, topic, in) || dispatch(replicator, from, topic, in) ||
                      dispatch(spreader, from, topic, in);

@@ -18,8 +18,9 @@ class Admin final : Channels::Listener {
   struct Views {
     std::function<StatusView()> status;
     std::function<std::vector<LeaseView>(Ipv4)> leases;
-    std::function<bool()> settled;              // ready, and behind no neighbour
-    std::function<std::set<uint32_t>()> seats;  // the routers in the lease file
+    std::function<bool()> settled;  // ready, and behind no neighbour
+    // The routers in the lease file.
+    std::function<std::set<uint32_t>()> seats = [] { return std::set<uint32_t>(); };
     std::function<bool(Mac, Ipv4)> hosts = [](Mac, Ipv4) { return true; };
     std::function<bool(Ipv4)> routed;                       // to some router, whether or not it has a lease
     std::function<bool()> wraps = [] { return false; };     // phones' packets name their exits
@@ -83,6 +84,7 @@ class Admin final : Channels::Listener {
   Border border;
   Switchover switchover;
   Spreader spreader;
+  Spreader proven_spreader;
   Membership membership;
 };
 

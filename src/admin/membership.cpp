@@ -42,7 +42,7 @@ std::vector<Buffer> Membership::hand_to(uint32_t router) {
   std::vector<Buffer> handed;
   for (const std::optional<Record>& record :
        {records::find_sealed_key(records_, router), records_.find(records::kKeyChange),
-        records_.find({Kind::switch_order, context_.switch_ordered})}) {
+        records_.find({Kind::switch_order, context_.switch_ordered()})}) {
     if (record) handed.push_back(pack_alone(*record));
   }
   return handed;

@@ -94,7 +94,7 @@ void Spreader::on_neighbour_down(NeighbourId neighbour) {
   if (source_ == neighbour) source_.reset();
 }
 
-void Spreader::poll() {
+void Spreader::poll(bool may_fetch) {
   if (peers_.empty()) return;
   if (context_.now >= ask_again_) {
     ask_again_ = kNever;
@@ -103,15 +103,17 @@ void Spreader::poll() {
   for (auto& [neighbour, peer] : peers_) {
     if (!(peer.owed_offer || peer.unheard) || !channels_.has_room(neighbour)) continue;
     peer.owed_offer = false;
-    channels_.send(neighbour, encode(Offer{manifest_.serial, have_, waves_, wants_turn_.has_value(),
-                                           std::exchange(peer.unheard, false),
-                                           peer.serial < manifest_.serial ? manifest_.as_signed : Bytes()}));
+    channels_.send(neighbour,
+                   encode(Offer{manifest_.serial, have_, waves_, wants_turn_.has_value(),
+                                std::exchange(peer.unheard, false),
+                                peer.serial < manifest_.serial ? manifest_.as_signed : Bytes(), role_}));
   }
   if (source_ && context_.now > source_heard_ + kSilentSource) shun_source();
-  if (shelf_ != nullptr && have_ < manifest_.size && !source_ && !at_shelf_) fetch();
+  if (may_fetch && shelf_ != nullptr && have_ < manifest_.size && !fetching()) fetch();
 }
 
 void Spreader::on_message(NeighbourId from, const Offer& offer) {
+  if (offer.role != role_) return;
   if (offer.serial > manifest_.serial && !offer.manifest.empty()) {
     std::optional<Manifest> manifest = open_manifest(offer.manifest, context_.settings.operator_key);
     if (manifest && manifest->serial == offer.serial) {

@@ -5,10 +5,13 @@
 
 namespace tidemesh::admin {
 
-// Fetches the latest bundle from one neighbour at a time, and serves it to the others as it comes. It keeps
+// Fetches a bundle from one neighbour at a time, and serves it to the others as it comes. It keeps
 // one block in memory. With no bundle it sends nothing.
 class Spreader {
  public:
+  // The proven bundle is the last that reached the last wave. It is spread while a later one has stopped.
+  enum class Role : uint8_t { latest, proven };
+
   // Where the body is kept. Calls take effect in order, and are answered later.
   class Shelf {
    public:
@@ -29,7 +32,8 @@ class Spreader {
     bool wants_turn = false;
     bool wants_yours = false;
     Bytes manifest;  // unless the neighbour is known to have it
-    auto fields() { return std::tie(serial, have, waves, wants_turn, wants_yours, manifest); }
+    Role role{};
+    auto fields() { return std::tie(serial, have, waves, wants_turn, wants_yours, manifest, role); }
   };
   // For the rest of one block.
   struct Want {
@@ -47,8 +51,9 @@ class Spreader {
   };
   using Message = std::variant<Offer, Want, Piece>;
 
-  Spreader(Context& context, const babel::Speaker& speaker, const mesh::Mesh& mesh, Channels& channels)
-      : context_(context), speaker_(speaker), mesh_(mesh), channels_(channels) {}
+  Spreader(Context& context, const babel::Speaker& speaker, const mesh::Mesh& mesh, Channels& channels,
+           Role role)
+      : context_(context), speaker_(speaker), mesh_(mesh), channels_(channels), role_(role) {}
 
   // Says what the shelf has, in whole blocks that have been checked. Until then nothing is fetched or served.
   void resume(Shelf& shelf, const Manifest& manifest, uint32_t have);
@@ -57,6 +62,7 @@ class Spreader {
   const Manifest& manifest() const { return manifest_; }
   uint32_t have() const { return have_; }
   bool complete() const { return have_ != 0 && have_ == manifest_.size; }
+  bool fetching() const { return source_ || at_shelf_; }
   Waves waves() const { return waves_; }
   void raise(Waves waves);
   // Neighbours that restart together lose packets, so they take turns.
@@ -64,7 +70,7 @@ class Spreader {
   bool has_turn() const;
 
   // It needs no timer, since a router is polled for each Hello.
-  void poll();
+  void poll(bool may_fetch);
   void on_neighbour_up(NeighbourId neighbour);
   void on_neighbour_down(NeighbourId neighbour);
   void on_message(NeighbourId from, const Offer& offer);
@@ -100,6 +106,7 @@ class Spreader {
   const babel::Speaker& speaker_;
   const mesh::Mesh& mesh_;
   Channels& channels_;
+  const Role role_;
   Shelf* shelf_ = nullptr;
   Manifest manifest_;
   Waves waves_;

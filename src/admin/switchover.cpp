@@ -13,6 +13,7 @@ using records::Record;
 
 // Hellos have room for one label, so the labels take turns.
 constexpr Duration kTurn = 1s;
+constexpr Duration kLookEvery = 1s;
 
 uint32_t hash_of(const std::string& label) {
   const Buffer bytes(label.begin(), label.end());
@@ -22,6 +23,30 @@ uint32_t hash_of(const std::string& label) {
 records::Name terms_of(const std::string& label) { return {Kind::switch_terms, hash_of(label)}; }
 
 }  // namespace
+
+Switchover::Switchover(Context& context, records::RecordSet& records, std::function<StatusView()> status,
+                       std::function<bool()> apart)
+    : Watcher(records),
+      context_(context),
+      records_(records),
+      status_(std::move(status)),
+      apart_(std::move(apart)) {
+  context.switch_ordered = [this] { return order_to_repeat(); };
+}
+
+void Switchover::recall(const std::string& made, const std::string& completed) {
+  made_ = made;
+  completed_ = completed;
+  // The disk may have been too full for the order itself, and routers that missed it are still to follow.
+  order(made);
+}
+
+// A router that is apart may have missed an undoing, so it leaves the repeating to the majority. But it
+// cannot until it has seen that there is one.
+uint32_t Switchover::order_to_repeat() const {
+  if (orders_.empty() || (made_ == completed_ && apart_())) return 0;
+  return hash_of(orders_[(context_.now - context_.started) / kTurn % orders_.size()].value);
+}
 
 void Switchover::order(const std::string& label) {
   if (std::ranges::count(orders_, label, &Record::value) != 0) return;
@@ -58,9 +83,10 @@ void Switchover::on_record(const Record& record) {
 }
 
 void Switchover::poll() {
-  if (!orders_.empty())
-    context_.switch_ordered =
-        hash_of(orders_[(context_.now - context_.started) / kTurn % orders_.size()].value);
+  if (made_ != completed_ && context_.now >= look_at_) {
+    look_at_ = context_.now + kLookEvery;
+    if (!apart_()) completed_ = made_;
+  }
   // The rest of the district has switched, and can no longer pass records to this part of it.
   const uint32_t heard = std::exchange(context_.switch_heard, 0);
   if (heard == 0 || staged_.label.empty()) return;

@@ -15,13 +15,18 @@ class Switchover final : records::RecordSet::Watcher {
   // A router may be off for several switches, and must then follow the one that it was staged for.
   static constexpr size_t kRemembered = 8;
 
-  Switchover(Context& context, records::RecordSet& records, std::function<StatusView()> status)
-      : Watcher(records), context_(context), records_(records), status_(std::move(status)) {}
+  // `apart` says the same as the status, which is too slow to ask for every second.
+  Switchover(Context& context, records::RecordSet& records, std::function<StatusView()> status,
+             std::function<bool()> apart);
 
   // Does nothing if that order is known.
   void order(const std::string& label);
   // The same, but only for routers that have staged it on those terms.
   void order(const Staged& change);
+  // At a start: the last switch that this router made, and the last that it saw completed.
+  void recall(const std::string& made, const std::string& completed);
+  // The last switch after which this router has been with most of the district.
+  const std::string& completed() const { return completed_; }
   // The change that this router is ready for, or nothing.
   void set_staged(const Staged& change);
   const Staged& staged() const { return staged_; }
@@ -33,6 +38,7 @@ class Switchover final : records::RecordSet::Watcher {
  private:
   void on_record(const records::Record& record) override;
   bool has_terms(const std::string& label) const;
+  uint32_t order_to_repeat() const;
   void review();
   bool ordered();
   // Those of the latest switch, if the staged one was ordered with terms and does not fit these.
@@ -43,6 +49,10 @@ class Switchover final : records::RecordSet::Watcher {
   Context& context_;
   records::RecordSet& records_;
   const std::function<StatusView()> status_;
+  const std::function<bool()> apart_;
+  std::string made_;
+  std::string completed_;
+  Time look_at_;  // for the completion
   Staged staged_;
   std::vector<records::Record> orders_;  // the latest first
   Timer timer_;

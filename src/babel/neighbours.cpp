@@ -631,7 +631,7 @@ void Neighbours::flush_multicast(Interface& interface) {
   };
   const bool stranger = !strangers_.empty() && now < strangers_.back().heard + 5s;
   const bool outsider = stranger || std::ranges::any_of(table_, left_behind);
-  if (context_.switch_ordered != 0 && outsider) write(chunk, Switched{context_.switch_ordered});
+  if (const uint32_t change = outsider ? context_.switch_ordered() : 0) write(chunk, Switched{change});
   // An IHU never travels without the identity, so no tidemesh router takes this one for a stock router.
   // A stranger may have a new key for this router, if it knows who this is.
   if (!chunk.empty() || (outsider && context_.settings.operator_key)) {

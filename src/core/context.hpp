@@ -48,9 +48,9 @@ struct Context {
   // none.
   bool restarting = false;
   Counters counters;
-  // Hashes of a staged change's label, or 0: the last that was ordered, and the last that a neighbour spoke
-  // of.
-  uint32_t switch_ordered = 0;
+  // Hashes of a staged change's label, or 0: an order to repeat for an outsider, and the last that a
+  // neighbour spoke of.
+  std::function<uint32_t()> switch_ordered = [] { return 0U; };
   uint32_t switch_heard = 0;
   std::optional<std::set<uint32_t>> listed_borders;  // once the operator has signed a list
   // Signed records for a router with which there is no link, and from one.

@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kPageRouters = 16;
 // A neighbour could pretend for ever to have more records.
 constexpr Duration kLongestCatchUp = 8s;
+constexpr const char* kCompletedSwitch = "/completed";
 
 Mac mac_in(const Json& request) {
   const std::string what = request.value("what", "");
@@ -53,9 +54,10 @@ OperatorCommands::OperatorCommands(const Config& config, const Hold& hold, Route
   installation.on_met = [](const admin::Acquaintances::Entry& met) {
     os::log("neighbour {} is {}", to_string(met.id), met.name);
   };
-  // The disk may have been too full for the order itself, and routers that missed it are still to follow.
-  if (const std::vector<std::string> spent = spent_labels(config.state_dir); !spent.empty())
-    admin().switchover.order(spent.back());
+  if (const std::vector<std::string> spent = spent_labels(config.state_dir); !spent.empty()) {
+    completed_switch_ = os::read_text_if_there(config.state_dir + kCompletedSwitch);
+    admin().switchover.recall(spent.back(), completed_switch_);
+  }
   const std::string folder = config.state_dir + "/history";
   if (config.history == std::chrono::days(0)) {
     disk.add(folder, [folder] { HistoryFiles(folder, {}).remove_all(); });
@@ -74,6 +76,11 @@ Time OperatorCommands::poll() {
   const admin::Admin& state = std::as_const(router_).admin();
   const HoldWatch::State hold = hold_.poll(os::now());
   if (hold.staged != state.switchover.staged()) admin().switchover.set_staged(hold.staged);
+  if (completed_switch_ != state.switchover.completed()) {
+    completed_switch_ = state.switchover.completed();
+    const std::string path = config_.state_dir + kCompletedSwitch;
+    disk_.add(path, [path, label = completed_switch_] { os::try_to_save(path, os::bytes_of(label)); });
+  }
   roster_.poll(os::now());
   past_neighbours_.poll(os::now());
   if (std::exchange(turned_away_, state.border.turned_away()) != state.border.turned_away())

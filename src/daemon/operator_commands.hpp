@@ -68,7 +68,8 @@ class OperatorCommands {
   Bans bans_;
   AdmissionCommands admissions_;
   std::optional<History> history_;
-  bool turned_away_ = false;  // as a border, when last logged
+  std::string completed_switch_;  // as last saved
+  bool turned_away_ = false;      // as a border, when last logged
 };
 
 }  // namespace tidemesh::shell

@@ -106,7 +106,10 @@ Buffer BundleFile::read(const Manifest& manifest, uint32_t offset, uint32_t size
 
 void BundleFile::write(const Manifest& manifest, uint32_t offset, Bytes block) const {
   const std::string doing = "cannot write " + path_;
-  if (offset == 0) os::make_folders(os::folder_of(path_), 0700);
+  if (offset == 0) {
+    os::make_folders(os::folder_of(path_), 0700);
+    unlink(path_.c_str());  // the earlier bundle may be kept under another name
+  }
   const int flags = O_WRONLY | O_CLOEXEC | (offset == 0 ? O_CREAT | O_TRUNC : 0);
   const os::Fd file(os::check(open(path_.c_str(), flags, 0600), doing));
   if (offset == 0) os::write_all(file, header_of(manifest.as_signed), doing);

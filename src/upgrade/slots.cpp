@@ -89,15 +89,15 @@ std::string Slots::choose_program(bool serving) const {
 
 void Slots::note_stop() const { unlink((folder_ + kTrial + kStarted).c_str()); }
 
-void Slots::prepare(const admin::Manifest& manifest) const {
+void Slots::prepare(const BundleFile& file, const admin::Manifest& manifest) const {
   const std::string next = folder_ + kNext;
   fs::remove_all(next);
   try {
     os::make_folders(next, 0700);
     const std::optional<uint32_t> processor = processor_of(Hold::kSelf);
-    if (!processor || !bundle().unpack(manifest, *processor, next + kProgram))
+    if (!processor || !file.unpack(manifest, *processor, next + kProgram))
       throw std::invalid_argument("the bundle has no program for this router's processor");
-    bundle().unpack(manifest, admin::Manifest::Part::kSettings, next + kSettings);
+    file.unpack(manifest, admin::Manifest::Part::kSettings, next + kSettings);
     const os::Outcome version = os::run({next + kProgram, "--version"});
     if (!version.succeeded || !version.complaint.starts_with("tidemeshd "))
       throw std::invalid_argument("the new program does not run here as tidemeshd: " + version.complaint);
@@ -107,9 +107,15 @@ void Slots::prepare(const admin::Manifest& manifest) const {
   }
 }
 
+void Slots::keep_as_proven() const {
+  if (std::error_code absent; fs::equivalent(bundle().path(), proven().path(), absent)) return;
+  fs::remove(proven().path());
+  fs::create_hard_link(bundle().path(), proven().path());
+}
+
 void Slots::begin_trial(const Note& note) const {
   save_fields(folder_ + kNext + kNote, note);
-  for (const char* slot : {kTrial, kFailed}) fs::remove_all(folder_ + slot);
+  fs::remove_all(folder_ + kTrial);
   fs::rename(folder_ + kNext, folder_ + kTrial);
   os::sync_folder(folder_);
 }
@@ -125,6 +131,7 @@ void Slots::pass_trial() const {
 
 void Slots::go_back(const std::string& why) const {
   os::log("{}, so this router goes back to what it ran before the update", why);
+  fs::remove_all(folder_ + kFailed);
   fs::rename(folder_ + kTrial, folder_ + kFailed);
   os::sync_folder(folder_);
   fs::remove(folder_ + kFailed + kProgram);

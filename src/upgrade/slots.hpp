@@ -32,6 +32,8 @@ class Slots {
 
   const std::string& folder() const { return folder_; }
   BundleFile bundle() const { return BundleFile(folder_ + "/bundle"); }
+  // The last that reached the last wave. Until a later one comes, it is a second name for that file.
+  BundleFile proven() const { return BundleFile(folder_ + "/proven"); }
   // Where that process of tidemeshctl leaves one for the daemon.
   BundleFile given(unsigned process) const {
     return BundleFile(fmt::format("{}/given/{}", folder_, process));
@@ -46,8 +48,9 @@ class Slots {
   std::string choose_program(bool serving) const;
   void note_stop() const;
 
-  // Unpacks the bundle, and sees that its program runs here.
-  void prepare(const admin::Manifest& manifest) const;
+  // Unpacks a bundle, and sees that its program runs here.
+  void prepare(const BundleFile& file, const admin::Manifest& manifest) const;
+  void keep_as_proven() const;
   void begin_trial(const Note& note) const;
   bool on_trial() const;
   void pass_trial() const;

@@ -36,6 +36,10 @@ std::vector<std::string> ailments_in(const Json& status) {
   return ailments;
 }
 
+void log_if_any(const std::string& error) {
+  if (!error.empty()) os::log_line(error);
+}
+
 }  // namespace
 
 Updater::Updater(const std::string& state_dir, const Settings& settings, Router& router, os::EventLoop& loop,
@@ -51,7 +55,7 @@ Updater::Updater(const std::string& state_dir, const Settings& settings, Router&
       load_at_(access(slots_.bundle().path().c_str(), F_OK) == 0 ? started_ : kNever),
       worker_(loop) {
   router.admin(started_).installation.update = [this] { return state(); };
-  if (load_at_ == kNever) spreader().resume(*this, {}, 0);
+  if (load_at_ == kNever) spreader().resume(latest_, {}, 0);
 }
 
 void Updater::add_job(os::Worker::Job job, os::Worker::Done done) {
@@ -77,58 +81,70 @@ void Updater::on_trouble(const std::string& error) {
   prepared_ = {};
   spreader().want_turn(false);
   if (load_at_ != kNever) return;
+  // The latest bundle may need its room, and the neighbours have it.
+  if (!waves_.waves.stopped) add_job([this] { fs::remove(slots_.proven().path()); }, log_if_any);
   load_at_ = os::now() + retry_after_;
   retry_after_ = std::min(2 * retry_after_, kLastRetry);
 }
 
-void Updater::write(const Manifest& manifest, uint32_t offset, Buffer block, std::function<void()> done) {
-  add_job(
-      [file = slots_.bundle(), manifest, offset, block = std::move(block)] {
+void Updater::Shelf::write(const Manifest& manifest, uint32_t offset, Buffer block,
+                           std::function<void()> done) {
+  updater_.add_job(
+      [this, manifest, offset, block = std::move(block)] {
         try {
-          file.write(manifest, offset, block);
+          file_.write(manifest, offset, block);
         } catch (const std::system_error&) {
-          unlink(file.path().c_str());  // leases need the room
+          unlink(file_.path().c_str());  // leases need the room
           throw;
         }
       },
       [this, done = std::move(done)](const std::string& error) {
         if (error.empty()) return done();
         spreader().pause();
-        on_trouble(error);
+        updater_.on_trouble(error);
       });
 }
 
-void Updater::read(const Manifest& manifest, uint32_t offset, uint32_t size,
-                   std::function<void(Buffer)> done) {
+void Updater::Shelf::read(const Manifest& manifest, uint32_t offset, uint32_t size,
+                          std::function<void(Buffer)> done) {
   const auto bytes = std::make_shared<Buffer>();
-  add_job([=, this] { *bytes = slots_.bundle().read(manifest, offset, size); },
-          [this, bytes, done = std::move(done)](const std::string& error) {
-            if (!error.empty()) {
-              spreader().pause();
-              if (trouble_.empty()) on_trouble(error);  // a failed write removes the file, and is the cause
-            }
-            done(std::move(*bytes));
-          });
+  updater_.add_job([=, this] { *bytes = file_.read(manifest, offset, size); },
+                   [this, bytes, done = std::move(done)](const std::string& error) {
+                     if (!error.empty()) {
+                       spreader().pause();
+                       // A failed write removes the file, and is the cause.
+                       if (updater_.trouble_.empty()) updater_.on_trouble(error);
+                     }
+                     done(std::move(*bytes));
+                   });
+}
+
+void Updater::Shelf::load(std::function<bool()> still_stands) {
+  spreader().pause();
+  const auto found = std::make_shared<std::pair<Manifest, uint32_t>>();
+  updater_.take_step(
+      [this, found, key = updater_.settings_.operator_key] {
+        try {
+          found->first = file_.manifest(key);
+          found->second = file_.scan(found->first);
+        } catch (const std::exception&) {
+          unlink(file_.path().c_str());  // the neighbours have it
+        }
+      },
+      [this, found, still_stands = std::move(still_stands)] {
+        if (still_stands()) spreader().resume(*this, found->first, found->second);
+      });
 }
 
 void Updater::load_bundle() {
   load_at_ = kNever;
-  spreader().pause();
-  const auto found = std::make_shared<std::pair<Manifest, uint32_t>>();
-  take_step(
-      [found, file = slots_.bundle(), key = settings_.operator_key] {
-        try {
-          found->first = file.manifest(key);
-          found->second = file.scan(found->first);
-        } catch (const std::exception&) {
-          unlink(file.path().c_str());  // the neighbours have it
-        }
-      },
-      [this, found] {
-        trouble_.clear();
-        if (jobs_.empty()) return spreader().resume(*this, found->first, found->second);
-        load_at_ = os::now();  // another has been given meanwhile
-      });
+  proven_.spreader().pause();
+  spreads_proven_ = false;
+  latest_.load([this] {
+    trouble_.clear();
+    if (!jobs_.empty()) load_at_ = os::now();  // another has been given meanwhile
+    return jobs_.empty();
+  });
 }
 
 Reply Updater::take_given(unsigned process) {
@@ -177,9 +193,10 @@ void Updater::poll(Time now) {
     if (serial >= waves_.serial && serial != Serial{}) {
       follow_waves();
       lead(now);
-      if (!on_trial) install();
+      keep_proven();
+      if (!on_trial && free()) install();
     }
-    if (on_trial) judge_trial(now);
+    if (on_trial && free()) judge_trial(now);
   }
 }
 
@@ -197,10 +214,7 @@ void Updater::follow_waves() {
   waves_.waves = spreader().waves();
   if (waves_ == saved_ || spreader().have() == 0) return;
   saved_ = waves_;
-  add_job([this, waves = waves_] { save_fields(slots_.waves_file(), waves); },
-          [](const std::string& error) {
-            if (!error.empty()) os::log_line(error);
-          });
+  add_job([this, waves = waves_] { save_fields(slots_.waves_file(), waves); }, log_if_any);
 }
 
 void Updater::lead(Time now) {
@@ -216,21 +230,39 @@ void Updater::lead(Time now) {
   spreader().raise({waves_.lead->review(survey.view(), waves_.serial, waves.open)});
 }
 
+void Updater::keep_proven() {
+  const Waves waves = spreader().waves();
+  const Serial serial = spreader().manifest().serial;
+  if (waves == Waves{Waves::kLast} && spreader().complete() &&
+      std::exchange(kept_as_proven_, serial) != serial)
+    add_job([this] { slots_.keep_as_proven(); }, log_if_any);
+  if (std::exchange(spreads_proven_, waves.stopped) != waves.stopped)
+    waves.stopped ? proven_.load() : proven_.spreader().pause();
+}
+
+const Updater::Shelf* Updater::due() const {
+  const Serial latest = spreader().manifest().serial;
+  if (waves_.waves.stopped) {
+    const admin::Spreader& proven = proven_.spreader();
+    return proven.manifest().serial < latest && step_with(proven) == Step::waiting ? &proven_ : nullptr;
+  }
+  if (step() != Step::waiting) return nullptr;
+  const bool in_wave =
+      waves_.lead || admin::wave_of(router_.status().id.hardware(), latest) <= waves_.waves.open;
+  return in_wave ? &latest_ : nullptr;
+}
+
 void Updater::install() {
-  const Manifest& manifest = spreader().manifest();
-  const auto in_wave = [&] {
-    return waves_.lead ||
-           admin::wave_of(router_.status().id.hardware(), manifest.serial) <= waves_.waves.open;
-  };
   held_ = false;
-  const bool due = step() == Step::waiting && !waves_.waves.stopped && in_wave();
-  const Json status = due ? status_() : Json();
-  held_ = due && (status.at("held") == true || status.at("switch_on_trial") == true);
-  const bool able = due && !held_ && status.at("ready") == true;
-  spreader().want_turn(able && prepared_ == manifest.serial);
-  if (!able) return;
+  const Shelf* const shelf = due();
+  const Json status = shelf != nullptr ? status_() : Json();
+  held_ = shelf != nullptr && (status.at("held") == true || status.at("switch_on_trial") == true);
+  const bool able = shelf != nullptr && !held_ && status.at("ready") == true;
+  if (!able) return spreader().want_turn(false);
+  const Manifest& manifest = shelf->spreader().manifest();
+  spreader().want_turn(prepared_ == manifest.serial);
   if (prepared_ != manifest.serial) {
-    take_step([this, manifest] { slots_.prepare(manifest); },
+    take_step([this, shelf, manifest] { slots_.prepare(shelf->file(), manifest); },
               [this, serial = manifest.serial] { prepared_ = serial; });
   } else if (spreader().has_turn()) {
     if (!admin::open_manifest(manifest.as_signed, settings_.operator_key))
@@ -257,13 +289,13 @@ void Updater::judge_trial(Time now) {
   }
 }
 
-Updater::Step Updater::step() const {
-  const Serial serial = spreader().manifest().serial;
+Updater::Step Updater::step_with(const admin::Spreader& bundle) const {
+  const Serial serial = bundle.manifest().serial;
   if (contents_.current.serial >= serial) return Step::installed;
-  if (contents_.failed.serial >= serial) return Step::went_back;
+  if (contents_.failed.serial == serial) return Step::went_back;
   if (contents_.trial.serial >= serial) return Step::on_trial;
   if (!trouble_.empty() || held_) return Step::unable;
-  return spreader().complete() ? Step::waiting : Step::fetching;
+  return bundle.complete() ? Step::waiting : Step::fetching;
 }
 
 std::optional<admin::UpdateState> Updater::state() const {

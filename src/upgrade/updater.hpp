@@ -11,7 +11,7 @@ namespace tidemesh::shell {
 
 // Takes this router through an update: it keeps the bundle, installs it in its wave, and judges its trial.
 // With no bundle it has no thread and no file.
-class Updater final : admin::Spreader::Shelf {
+class Updater {
  public:
   // `status` is the daemon's. This waits for the disk, and nothing later does.
   Updater(const std::string& state_dir, const Settings& settings, Router& router, os::EventLoop& loop,
@@ -34,10 +34,27 @@ class Updater final : admin::Spreader::Shelf {
     auto fields() { return std::tie(serial, waves, lead); }
   };
 
-  void write(const admin::Manifest& manifest, uint32_t offset, Buffer block,
-             std::function<void()> done) override;
-  void read(const admin::Manifest& manifest, uint32_t offset, uint32_t size,
-            std::function<void(Buffer)> done) override;
+  // One bundle's file, and the spreader that fills it.
+  class Shelf final : public admin::Spreader::Shelf {
+   public:
+    Shelf(Updater& updater, BundleFile file, admin::Spreader admin::Admin::*spreader)
+        : updater_(updater), file_(std::move(file)), spreader_(spreader) {}
+
+    const BundleFile& file() const { return file_; }
+    admin::Spreader& spreader() const { return updater_.router_.admin(os::now()).*spreader_; }
+    // Reads what the file has, and then lets the spreader go on.
+    void load(std::function<bool()> still_stands = [] { return true; });
+
+   private:
+    void write(const admin::Manifest& manifest, uint32_t offset, Buffer block,
+               std::function<void()> done) override;
+    void read(const admin::Manifest& manifest, uint32_t offset, uint32_t size,
+              std::function<void(Buffer)> done) override;
+
+    Updater& updater_;
+    const BundleFile file_;
+    admin::Spreader admin::Admin::*const spreader_;
+  };
 
   admin::Spreader& spreader() { return router_.admin(os::now()).spreader; }
   const admin::Spreader& spreader() const { return std::as_const(router_).admin().spreader; }
@@ -48,9 +65,12 @@ class Updater final : admin::Spreader::Shelf {
   void load_bundle();
   void follow_waves();
   void lead(Time now);
+  void keep_proven();
+  const Shelf* due() const;
   void install();
   void judge_trial(Time now);
-  Step step() const;
+  Step step_with(const admin::Spreader& bundle) const;
+  Step step() const { return step_with(spreader()); }
   std::optional<admin::UpdateState> state() const;
 
   const Slots slots_;
@@ -58,6 +78,10 @@ class Updater final : admin::Spreader::Shelf {
   Router& router_;
   const std::function<Json()> status_;
   const Time started_ = os::now();
+  Shelf latest_{*this, slots_.bundle(), &admin::Admin::spreader};
+  Shelf proven_{*this, slots_.proven(), &admin::Admin::proven_spreader};
+  bool spreads_proven_ = false;
+  admin::Serial kept_as_proven_{};
   Slots::Contents contents_;
   SavedWaves waves_;
   SavedWaves saved_;
@@ -70,7 +94,7 @@ class Updater final : admin::Spreader::Shelf {
   Time load_at_;
   Time look_at_;
   Time survey_from_;
-  // One for each neighbour that is served and each tidemeshctl that waits, and three more at most.
+  // Two for each neighbour that is served, one for each tidemeshctl that waits, and a few more.
   std::deque<std::pair<os::Worker::Job, os::Worker::Done>> jobs_;
   os::Worker worker_;  // last, since its jobs use the rest
 };

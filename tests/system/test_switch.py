@@ -130,7 +130,7 @@ def test_a_router_follows_an_order_that_full_disks_lost_though_it_is_staged_late
     net.settle(*routers)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a switch that the router missed")
+@pytest.mark.long
 def test_a_router_makes_no_switch_that_was_undone_though_it_hears_only_a_straggler(net: Network) -> None:
     desk, late, straggler = routers = [net.router(name, pool=SMALL) for name in ["desk", "late", "straggler"]]
     net.radio(*routers)
@@ -140,6 +140,7 @@ def test_a_router_makes_no_switch_that_was_undone_though_it_hears_only_a_straggl
     stage("there", *routers, routes="plain")
     late.kill()
     switch_among(net, "there", desk, straggler)
+    wait_for("it to note that most have switched", (straggler.folder / "state/completed").exists)
     straggler.kill()
     stage("back", desk, routes="anchored")
     switch_among(net, "back", desk)

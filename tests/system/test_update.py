@@ -226,7 +226,6 @@ def test_a_trial_outlasts_three_power_cuts_and_ends_at_the_fourth(net: Network, 
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="routers pass on only the latest bundle")
 def test_a_router_that_missed_an_update_gets_it_though_a_later_one_stopped(net: Network, desk: Desk) -> None:
     first, other, off = routers = started(net, desk, 3)
     off.stop()
@@ -234,8 +233,10 @@ def test_a_router_that_missed_an_update_gets_it_though_a_later_one_stopped(net: 
     with supervised(routers):
         first.run(CTL, "update", desk.sign("good", trial_s=3))
         wait_for_steps(other, "good", installed=2, unheard=1)
+        wait_for("the last wave", lambda: progress(other).get("wave") == 3)
         first.run(CTL, "update", desk.sign("bad", "lease_s = -1"))
         wait_for_steps(other, "bad", went_back=1, waiting=1, unheard=1)
         start_as_it_is(off)
         wait_for_steps(other, "bad", went_back=1, waiting=2)
-        wait_for("the good update", (off.folder / UPDATED).exists, 10)
+        wait_for("the good update", (off.folder / UPDATED).exists)
+    assert program_of(off) == UPDATED

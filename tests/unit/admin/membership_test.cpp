@@ -103,7 +103,7 @@ TEST_F(SignedDistrict, AHelloAloneDoesNotOrderASwitch) {
   net_.kill(3);
   net_.start(3, foreign);
   net_[2].admin.switchover.set_staged({"plain", "terms"});
-  net_[3].admin.switchover.order("plain");
+  net_[3].admin.switchover.recall("plain", "");
   net_.run(10s);
   EXPECT_FALSE(net_.peek(2).admin.switchover.due());
 }

@@ -43,11 +43,14 @@ class Switchover : public testing::Test {
                         .routers = up + 1,
                         .known_routers = net_.size()};
     };
+    net_[router].admin.views.seats = [this] { return std::set<uint32_t>(all_.begin(), all_.end()); };
     load_notices_file(net_[router].admin.records, post.notices);
+    if (!post.made.empty()) net_[router].admin.switchover.recall(post.made, post.completed);
     net_[router].admin.switchover.set_staged(post.staged);
   }
   void stop(size_t router) {
     posts_[router].notices = notices_file(net_[router].admin.records);
+    posts_[router].completed = net_[router].admin.switchover.completed();
     net_.kill(router);
   }
   void stage(const Routers& routers, const std::string& label, const Settings& settings) {
@@ -65,7 +68,7 @@ class Switchover : public testing::Test {
         if (!net_.running(router) || !net_[router].admin.switchover.due()) continue;
         stop(router);
         posts_[router].settings = posts_[router].next;
-        posts_[router].staged = {};
+        posts_[router].made = std::exchange(posts_[router].staged, {}).label;
         start(router);
         switched.push_back(router);
       }
@@ -92,6 +95,8 @@ class Switchover : public testing::Test {
     Settings next;
     admin::Staged staged;
     Buffer notices;
+    std::string made;
+    std::string completed;
   };
   const Routers all_{0, 1, 2, kLate, kStraggler};
   const Routers most_{0, 1, 2};
@@ -173,6 +178,36 @@ TEST_F(Switchover, ARouterThatKnowsOfAnUndoingFollowsASwitchThatMakesTheChangeAg
   stage(most_, "again", kPlain);
   ASSERT_EQ(order(), most_);
   start(kLate);
+  EXPECT_EQ(switching(), Routers{kLate});
+}
+
+TEST_F(Switchover, ARouterThatMissedAnUndoingDrawsNobodyAfterIt) {
+  miss_an_undoing();
+  for (const size_t router : most_) stop(router);
+  start(kStraggler);
+  start(kLate);
+  EXPECT_EQ(switching(), Routers{});
+}
+
+TEST_F(Switchover, ASwitchThatOneRouterMadeAloneSpreadsEvenAfterItsRestart) {
+  stage(all_, "there", kPlain);
+  const Routers others{1, 2, kLate, kStraggler};
+  for (const size_t router : others) stop(router);
+  ASSERT_EQ(order(), Routers{0});
+  stop(0);
+  for (const size_t router : all_) start(router);
+  EXPECT_EQ(switching(), others);
+}
+
+TEST_F(Switchover, ALateRouterBesideAFewFollowsOnceTheyReachMostOfTheDistrict) {
+  stage(all_, "there", kPlain);
+  stop(kLate);
+  ASSERT_EQ(order().size(), 4);
+  for (const size_t router : most_) stop(router);
+  net_.run(10s);
+  start(kLate);
+  EXPECT_EQ(switching(), Routers{});
+  for (const size_t router : most_) start(router);
   EXPECT_EQ(switching(), Routers{kLate});
 }
 
