@@ -26,7 +26,20 @@ The aim was 1.5 MB, and was narrowly missed: 1.54 MB for arm64 and 1.61 MB for M
 | No DWARF in the BPF object. libbpf reads only its BTF. | 60 kB |
 | Not taken: `-Oz` for `-Os` | 5% on the sample, but 7% more before compression, and so in memory |
 
-Both programs are one file from the start, so that gain was not measured. Nor were link-time optimisation, MIPS16, or what `-Os` and musl's allocator cost in speed on a router.
+Both programs are one file from the start, so that gain was not measured. Nor were MIPS16, or what `-Os` and musl's allocator cost in speed on a router.
+
+By the end of 0.5 the MIPS program had grown to 4.49 MB, or 1,899 kB compressed, of which code is 1,461. **No option brings that near the aim,** so none of these was taken:
+
+| Change | Compressed, kB | Its cost |
+|---|---|---|
+| `--icf=all` for `safe` | 1,897 | Functions' addresses may be equal. |
+| Link-time optimisation, with whole-program vtables | 1,842 | 44 s on one core for each program, and the linker must be told of soft floats by hand. It does save 9% before compression. |
+| That, with little inlining, `--icf=all` and no check for division by zero | 1,806 | Speed, not measured |
+| zopfli for gzip | 1,817 | A dependency, and nothing is smaller on the router. |
+| The last two together | 1,737 | |
+| No `tidemeshctl` | 1,763 | A router could not be asked. |
+
+The tables for exceptions are 206 kB of it, and errors need them. The BPF object is 121 kB. xz would give 1,258 kB, but OpenWrt's opkg reads only gzip.
 
 ## What the port found
 
