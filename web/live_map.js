@@ -1,6 +1,8 @@
 // The live map. It asks its router for the topology, and for the path to a phone, only while it is on screen.
 
 const REFRESH_MS = 5000;
+// A city's topology is megabytes of text for its router to write.
+const REFRESH_MS_PER_ROUTER = 4;
 const DEAD_ETX = 4096;
 const BAD_LOSS = 0.25;
 const LISTED = 10;
@@ -194,7 +196,7 @@ async function follow() {
   } catch (error) {
     showVerdict("broken", `This map is out of date: ${error.message}`);
   }
-  setTimeout(follow, document.hidden ? 500 : REFRESH_MS);
+  setTimeout(follow, document.hidden ? 500 : Math.max(REFRESH_MS, nodes.length * REFRESH_MS_PER_ROUTER));
 }
 
 // Gives the routers to mark, and what to say.
@@ -227,8 +229,12 @@ byId("search").addEventListener("submit", async (event) => {
   const what = byId("what").value.trim();
   [trail, byId("found").textContent] = what ? await search(what).catch((error) => [[], error.message]) : [[], ""];
   draw();
+  map.revealTrail();
 });
 addEventListener("resize", draw);
-byId("zoom-in").addEventListener("click", () => map.zoomBy(2));
+byId("zoom-in").addEventListener("click", () => {
+  map.zoomBy(2);
+  map.revealTrail();
+});
 byId("zoom-out").addEventListener("click", () => map.zoomBy(0.5));
 follow();

@@ -41,6 +41,15 @@ class DistrictMap {
     this.draw();
   }
 
+  // Brings the trail's end to the middle, if it is out of sight.
+  revealTrail() {
+    const end = this.points[this.trail?.at(-1)];
+    const size = [this.canvas.clientWidth, this.canvas.clientHeight];
+    if (!end || end.every((value, axis) => value >= 0 && value <= size[axis])) return;
+    this.pan = this.pan.map((offset, axis) => offset + size[axis] / 2 - end[axis]);
+    this.draw();
+  }
+
   pointerMoved(event) {
     if (event.buttons && this.zoom > 1) {
       this.pan = [this.pan[0] + event.movementX, this.pan[1] + event.movementY];

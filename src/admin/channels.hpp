@@ -9,18 +9,19 @@ namespace tidemesh::admin {
 
 using mesh::NeighbourId;
 
-// Delivers messages to each neighbour once and in order, for as long as the link is up. One parcel is under
-// way at a time, with as many messages as fit.
+// Delivers messages to each neighbour once and in order, for as long as the link is up. A parcel has as many
+// messages as fit. One is under way at a time, or as many as keep a link with a long round trip busy.
 class Channels {
  public:
-  static constexpr size_t kMaxMessage = mesh::kMaxPayload - 10;
+  static constexpr size_t kMaxMessage = mesh::kMaxPayload - 15;
   static constexpr size_t kMaxQueued = 512;  // for each neighbour; more are dropped
 
   struct Parcel {
     static constexpr Topic kTopic = Topic::parcel;
     uint32_t number = 0;
     std::vector<Bytes> messages;
-    auto fields() { return std::tie(number, messages); }
+    uint32_t after = 0;  // one that is still under way, and must be taken first
+    auto fields() { return std::tie(number, messages, after); }
   };
   struct Receipt {
     static constexpr Topic kTopic = Topic::receipt;
@@ -33,7 +34,7 @@ class Channels {
    public:
     virtual ~Listener() = default;
     virtual void on_parcel(NeighbourId from, Bytes message) = 0;
-    // All that was sent to the neighbour has arrived.
+    // The channel has become idle().
     virtual void on_idle(NeighbourId neighbour) = 0;
   };
 
@@ -46,23 +47,34 @@ class Channels {
   void on_message(NeighbourId from, const Receipt& receipt);
 
   void send(NeighbourId to, Buffer message);
-  bool idle(NeighbourId neighbour) const { return channels_.at(neighbour).queue.empty(); }
+  // Another message would wait for no receipt.
+  bool idle(NeighbourId neighbour) const;
   // Fewer bytes than that are queued.
   bool has_room(NeighbourId neighbour, size_t bytes = kMaxMessage) const;
   std::vector<NeighbourId> neighbours() const;
   RouterId id_of(NeighbourId neighbour) const { return channels_.at(neighbour).id; }
 
  private:
+  struct Packed {
+    uint32_t number = 0;
+    size_t messages = 0;
+  };
   struct Channel {
     RouterId id;
     std::list<Buffer> queue;
-    uint32_t number = 0;  // of the parcel that is under way
-    size_t packed = 0;    // how many of the queue it has
-    unsigned attempt = 0;
+    std::vector<Packed> under_way;  // the front of the queue
+    size_t sent = 0;                // of those, since the last timeout
+    unsigned timeouts = 0;
+    Time repeat_at = kNever;
     uint32_t received = 0;
     Timer timer;
+
+    size_t messages_before(size_t parcel) const;
+    Parcel next_parcel() const;
   };
 
+  Duration on_air(size_t bytes) const;
+  size_t window(NeighbourId neighbour) const;
   void transmit(NeighbourId to);
 
   Context& context_;

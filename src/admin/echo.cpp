@@ -12,7 +12,12 @@ constexpr size_t kPageWorth = 5000;
 constexpr size_t kFrameHeaders = 120;
 // If a neighbour has lost the question with its link, the rows that others gave must not wait for it.
 constexpr Duration kHurryAfter = 2500ms;
-constexpr Duration kGiveUpAfter = 5s;
+constexpr Duration kGiveUpAfter = 3s;  // the asker has done so
+
+constexpr Duration kLimitPerRouter = 2500us;
+constexpr Duration kShortestLimit = 4500ms;
+// A client waits 15 s for its answer.
+constexpr Duration kLongestLimit = 14s;
 
 size_t size_of(const std::vector<Buffer>& rows) {
   size_t size = 0;
@@ -21,6 +26,10 @@ size_t size_of(const std::vector<Buffer>& rows) {
 }
 
 }  // namespace
+
+Duration Echo::limit() const {
+  return std::clamp<Duration>(kLimitPerRouter * mesh_.reachable(), kShortestLimit, kLongestLimit);
+}
 
 void Echo::ask(bool links, Duration limit, Done done) {
   const auto number = static_cast<uint32_t>(context_.random.next());
@@ -55,7 +64,7 @@ void Echo::on_message(NeighbourId from, const Question& question) {
   context_.after(join(question, from).timer, kHurryAfter, [this, number] {
     Wave& wave = waves_.at(number);
     wave.hurried = true;
-    context_.after(wave.timer, kGiveUpAfter, [this, number] { end(number); });
+    context_.after(wave.timer, limit() + kGiveUpAfter - kHurryAfter, [this, number] { end(number); });
     advance(number);
   });
   advance(number);
@@ -81,12 +90,14 @@ void Echo::advance(uint32_t number) {
     return;
   }
   // Rows that wait here for the link fill the next page. The last rows of several waves can share a parcel.
-  if (!(complete ? channels_.has_room(*wave.parent) : channels_.idle(*wave.parent))) return;
-  if (!complete && size_of(wave.rows) < (wave.hurried ? 1 : kPageWorth)) return;
-  const Buffer page = pack_rows(wave.rows, kPageRoom);
-  const bool last = complete && wave.rows.empty();
-  channels_.send(*wave.parent, encode(Answer{number, last, page}));
-  if (last) end(number);
+  for (bool room = complete && channels_.has_room(*wave.parent); room || channels_.idle(*wave.parent);
+       room = false) {
+    if (!complete && size_of(wave.rows) < (wave.hurried ? 1 : kPageWorth)) return;
+    const Buffer page = pack_rows(wave.rows, kPageRoom);
+    const bool last = complete && wave.rows.empty();
+    channels_.send(*wave.parent, encode(Answer{number, last, page}));
+    if (last) return end(number);
+  }
 }
 
 void Echo::end(uint32_t number) {

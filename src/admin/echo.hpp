@@ -34,9 +34,11 @@ class Echo {
   // `bytes` is what the answers took of this router's links, headers included.
   using Done = std::function<void(const std::vector<Buffer>& rows, size_t bytes)>;
 
-  Echo(Context& context, Channels& channels, OwnRows own_rows)
-      : context_(context), channels_(channels), own_rows_(std::move(own_rows)) {}
+  Echo(Context& context, const mesh::Mesh& mesh, Channels& channels, OwnRows own_rows)
+      : context_(context), mesh_(mesh), channels_(channels), own_rows_(std::move(own_rows)) {}
 
+  // Time enough for two waves over all the routers in reach.
+  Duration limit() const;
   // Calls `done` when all have answered, or with what has come after `limit`.
   void ask(bool links, Duration limit, Done done);
 
@@ -62,6 +64,7 @@ class Echo {
   std::vector<uint32_t> numbers() const;
 
   Context& context_;
+  const mesh::Mesh& mesh_;
   Channels& channels_;
   const OwnRows own_rows_;
   std::map<uint32_t, Wave> waves_;

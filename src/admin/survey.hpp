@@ -21,7 +21,6 @@ struct DistrictView {
 // Asks every router about itself, when the operator wants to know.
 class Survey {
  public:
-  static constexpr Duration kLimit = 4500ms;
   // A view is used again until its bytes come to this share of a link's time since it was asked for.
   static constexpr double kLinkShare = 0.01;
 

@@ -1,4 +1,5 @@
 // Measures `tidemeshctl routers` and `topology` on the links of a generated district, in virtual time.
+// Over 2,000 routers make a city.
 // Usage: bench_survey ROUTERS [SEED [MOST_DAYS_UP]]
 
 #include <fmt/format.h>
@@ -42,7 +43,11 @@ void measure(AdminNet& net, size_t asker, bool links) {
 
 void run(uint32_t routers, uint64_t seed, uint32_t days) {
   const lab::Scenario scenario =
-      lab::generate({.workload = "day", .routers = routers, .phones = 1, .seed = seed});
+      lab::generate({.workload = "day",
+                     .routers = routers,
+                     .phones = 1,
+                     .seed = seed,
+                     .shape = routers > 2000 ? lab::Shape::city : lab::Shape::strip});
   AdminNet net(routers, seed);
   Random random(seed);
   for (size_t i = 0; i < routers; ++i) {

@@ -46,7 +46,10 @@ def test_the_map_follows_the_district_and_finds_a_phone(net: Network) -> None:
         unmarked = pixels(browser, "path")
         search(browser, phone.mac, f"is at {MARKUP}, 2 hops from here")
         assert pixels(browser, "path") > unmarked + 100
+        browser.execute_script("map.zoomBy(16)")
         search(browser, "R3", "r3: 0 phones")
+        assert pixels(browser, "path") > 20
+        browser.execute_script("map.zoomBy(1 / 16)")
         search(browser, "100.64.9.9", "No lease is known")
         search(browser, "1.2.3", "is not an IP or MAC address")
 

@@ -101,6 +101,20 @@ TEST(ExpectedToFail, SurveysAtOnceHearEveryRouterThoughTheirRowsOverfillALink) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fewest, net.size()), "fewest");
 }
 
+TEST(Survey, ManyRowsCrossATrunkThatLosesParcelsWholeAndInTime) {
+  AdminNet net = town(100, 3);
+  for (const size_t other : {2, 3}) net.cut(0, other);
+  net.link(0, 1, {.loss = 0.03, .delay = 24ms, .retries = 0});
+  // Each row takes most of a page, as 25 of a city's do.
+  Random random(1);
+  for (size_t i = 0; i < net.size(); ++i) {
+    std::string& version = net[i].admin.installation.version;
+    std::generate_n(std::back_inserter(version), 700, [&] { return random.next(); });
+  }
+  net.run(20s);
+  EXPECT_EQ(names(survey_from(net, 0, false), true).size(), net.size());
+}
+
 TEST(Survey, OneOfLinksDoesNotWaitForOneOfRouters) {
   AdminNet net = town(10, 2);
   const Time asked = net.now();
