@@ -31,6 +31,8 @@ enum class Topic : uint8_t {
   followed,
   standings = 14,
   standings_heard,
+  disputed = 28,
+  disputed_heard,
   // To any router.
   handed_over = 32,
   outdated,

@@ -9,6 +9,7 @@
 #include "roaming/next_radios.hpp"
 #include "roaming/presence.hpp"
 #include "router/router.hpp"
+#include "table/disputes.hpp"
 #include "table/eras.hpp"
 
 namespace tidemesh {
@@ -38,6 +39,7 @@ class Router::Parts final : babel::Speaker::Listener,
   table::Table table;
   table::Flood flood;
   table::CatchUp catch_up;
+  table::Disputes disputes{context, table, flood, mesh};
   table::Formation formation;
   table::Readiness readiness;
   table::Audit audit;
@@ -73,7 +75,7 @@ class Router::Parts final : babel::Speaker::Listener,
     flood.on_session_opened(neighbour);
     eras.tell(neighbour);
   }
-  void on_session_synced(NeighbourId) override {}
+  void on_session_synced(NeighbourId neighbour) override { disputes.on_session_synced(neighbour); }
   void on_session_paused(NeighbourId neighbour) override {
     flood.on_session_paused(neighbour);
     catch_up.on_session_closed(neighbour);

@@ -64,7 +64,9 @@ std::vector<Claim> Claims::slice(uint32_t number, uint32_t count) const {
 bool Claims::replaces(const Logged& a, const Logged& b) const {
   if (!copies(a.claim, b.claim)) return supersedes(a.claim, b.claim);
   // If two routers kept different copies, a third could be told by each to skip the other's.
-  const auto source = [&](const Logged& e) { return std::tuple(id_of_(e.log.origin), e.log.lane, e.seq); };
+  const auto source = [&](const Logged& e) {
+    return std::tuple(e.log != kNoLog, id_of_(e.log.origin), e.log.lane, e.seq);
+  };
   return source(a) >= source(b);
 }
 

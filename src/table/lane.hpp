@@ -22,4 +22,7 @@ struct LogId {
   bool operator==(const LogId&) const = default;
 };
 
+// Of a claim that has come ahead of its log.
+inline constexpr LogId kNoLog{kSelf, Lane{kLanes.size()}};
+
 }  // namespace tidemesh::table

@@ -83,4 +83,19 @@ struct Suspects {
   auto fields() { return std::tie(claims); }
 };
 
+struct Disputed {
+  static constexpr Topic kTopic = Topic::disputed;
+  static constexpr size_t kMaxHeader = 10;
+  uint32_t number = 0;
+  Bytes addresses;  // how many of the pool's lie before each and after the last, in a Rice code
+  Bytes claims;
+  auto fields() { return std::tie(number, addresses, claims); }
+};
+
+struct DisputedHeard {
+  static constexpr Topic kTopic = Topic::disputed_heard;
+  uint32_t number = 0;
+  auto fields() { return std::tie(number); }
+};
+
 }  // namespace tidemesh::table

@@ -247,15 +247,34 @@ void Table::append(const Move& move) {
   merge(move);
 }
 
+// Gives a record the lifetime that it is to have here. False if it is spent.
+bool Table::admit(Claim& record) {
+  clock_.on_used();
+  record = dated(record, clock_);
+  if (record.until <= context_.now) return false;
+  record.until = std::chrono::ceil<std::chrono::milliseconds>(record.until);  // so that it can be packed
+  return true;
+}
+
+// It displaces no lease, since a router that pulled the logs from here would then have neither.
+bool Table::take_early(Claim record) {
+  if (claims_.size() >= Claims::kMaxRecords || !admit(record)) return false;
+  const ClaimList held = claims_.at(record.address);
+  const auto displaced = [&](const Claim& each) {
+    return each.live(context_.now) && supersedes(record, each);
+  };
+  if (covers(held, record) || std::ranges::any_of(held, displaced) || !claims_.merge(record, kNoLog, 0))
+    return false;
+  observer_.on_claim_merged(record, kMaxAnchors);
+  return true;
+}
+
 void Table::add(LogId log, Mark seq, Claim record) {
   if (claims_.size() >= Claims::kMaxRecords) {
     return context_.problem("table_full", "the lease table is full, and a record was dropped");
   }
   log_of(log).advance(seq);
-  clock_.on_used();
-  record = dated(record, clock_);
-  if (record.until <= context_.now) return;
-  record.until = std::chrono::ceil<std::chrono::milliseconds>(record.until);  // so that it can be packed
+  if (!admit(record)) return;
   make_room(log, 1);
   if (!claims_.merge(record, log, seq)) return;
   log_of(log).add({seq, context_.settings.pool.index(record.address)});

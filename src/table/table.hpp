@@ -13,6 +13,7 @@ class Table {
   class Observer {
    public:
     virtual ~Observer() = default;
+    // `origin` is kMaxAnchors for a claim that has come early.
     virtual void on_claim_merged(const Claim& record, Anchor origin) = 0;
     virtual void on_claim_freed(const Claim& record) = 0;
     // `after` is unknown when the location was freed.
@@ -57,6 +58,8 @@ class Table {
   void append(Anchor origin, const Run& run);
   // It must come after mark().
   void append(const Move& move);
+  // Takes a claim ahead of its log, whose copy will replace it. False if nothing has changed.
+  bool take_early(Claim record);
   // Fills `run` with at most `limit` of the records after `from`.
   void read(LogId log, Mark from, size_t limit, Run& run) const;
 
@@ -100,6 +103,7 @@ class Table {
   void merge(const Move& move);
   void compact(LogId log, size_t to_come);
   void make_room(LogId log, size_t entries);
+  bool admit(Claim& record);
   void add(LogId log, Mark seq, Claim record);
   void date_claims();
   size_t origins_in_a_round() const;

@@ -7,6 +7,8 @@
 
 #include "babel/wire.hpp"
 #include "support/phone_frames.hpp"
+#include "table/bits.hpp"
+#include "table/messages.hpp"
 
 namespace tidemesh::fuzz {
 namespace {
@@ -91,6 +93,22 @@ Buffer request(uint16_t number, uint32_t index) {
 }
 
 Buffer arrive(uint16_t number, uint32_t index) { return arp(1, phone(number), address(index), kGateway); }
+
+// Only a far larger merge than this story's would send one. It names an address, and has a claim on it.
+Buffer disputed(uint32_t index) {
+  Writer claims;
+  table::BitWriter bits(claims.varint(1).number(1, 3));
+  bits.put(index, std::bit_width(settings_for(Mode::anchored).pool.size() - 1));
+  bits.put(0, 5);
+  bits.put(phone(23).number(), 48);
+  bits.put(0, 12);
+  bits.finish();
+  Writer body;
+  babel::write_message(body, encode(table::Disputed{1, Buffer{0x57}, claims.bytes()}));
+  Writer packet;
+  babel::write_header(packet, body.size());
+  return packet.put(body.bytes()).take();
+}
 
 Recording record(Mode mode) {
   Mesh mesh(mode);
@@ -179,6 +197,10 @@ Recording record(Mode mode) {
   mesh.run_until(0, [](const Router& router) {
     return std::ranges::any_of(router.conflicts(), &ConflictView::settled);
   });
+
+  mesh.apply(0, {.kind = Step::Kind::unicast, .who = 3, .bytes = disputed(21)});
+  if (mode != Mode::authenticated)
+    mesh.run_until(1, [](const Router& router) { return !router.leases(phone(23)).empty(); });
 
   // One MAC address at two routers at once, and then a neighbour's clean stop.
   for (int round = 0; round < 6; ++round) {

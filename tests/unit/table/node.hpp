@@ -4,6 +4,7 @@
 #include "roaming/host_routes.hpp"
 #include "support/network.hpp"
 #include "table/catch_up.hpp"
+#include "table/disputes.hpp"
 
 namespace tidemesh::test {
 
@@ -21,6 +22,7 @@ class TableNode final : babel::Speaker::Listener, mesh::Mesh::Listener, table::T
             context, table, mesh, [this](table::LogId log, bool small) { catch_up.on_behind(log, small); },
             [](const table::Move& /*usurper*/) {}),
         catch_up(context, table, flood, mesh),
+        disputes(context, table, flood, mesh),
         routes(context, table, flood, mesh, speaker),
         context_(context) {}
 
@@ -30,7 +32,7 @@ class TableNode final : babel::Speaker::Listener, mesh::Mesh::Listener, table::T
     context_.timers.run(context_.now);
     due = std::min(due, mesh.poll());
     routes.poll();
-    due = std::min(due, catch_up.poll());
+    due = std::min({due, disputes.poll(), catch_up.poll()});
     return std::min({due, speaker.flush(), context_.timers.next()});
   }
 
@@ -45,6 +47,7 @@ class TableNode final : babel::Speaker::Listener, mesh::Mesh::Listener, table::T
   table::Table table;
   table::Flood flood;
   table::CatchUp catch_up;
+  table::Disputes disputes;
   roaming::HostRoutes routes;
   bool serves_pulls = true;
 
@@ -58,7 +61,7 @@ class TableNode final : babel::Speaker::Listener, mesh::Mesh::Listener, table::T
   void on_rival_origin(const Prefix&, RouterId) override {}
 
   void on_session_opened(NeighbourId neighbour) override { flood.on_session_opened(neighbour); }
-  void on_session_synced(NeighbourId) override {}
+  void on_session_synced(NeighbourId neighbour) override { disputes.on_session_synced(neighbour); }
   void on_session_paused(NeighbourId neighbour) override {
     flood.on_session_paused(neighbour);
     catch_up.on_session_closed(neighbour);
@@ -66,6 +69,7 @@ class TableNode final : babel::Speaker::Listener, mesh::Mesh::Listener, table::T
   void on_session_resumed(NeighbourId neighbour) override { flood.on_session_resumed(neighbour); }
   void on_session_closed(NeighbourId neighbour) override {
     flood.on_session_closed(neighbour);
+    disputes.on_session_closed(neighbour);
     catch_up.on_session_closed(neighbour);
   }
   void write_row(Anchor anchor, Writer& out) override { flood.write_row(anchor, out); }
@@ -91,6 +95,7 @@ class TableNode final : babel::Speaker::Listener, mesh::Mesh::Listener, table::T
   }
   void on_direct(NeighbourId neighbour, Reader& in) override {
     const auto topic = static_cast<Topic>(in.u8());
+    if (dispatch(disputes, neighbour, topic, in)) return;
     if (topic != Topic::pull || serves_pulls) dispatch(catch_up, neighbour, topic, in);
   }
   void on_routed(RouterId, Reader&) override {}
@@ -100,7 +105,7 @@ class TableNode final : babel::Speaker::Listener, mesh::Mesh::Listener, table::T
     flood.forget(anchor);
   }
 
-  void on_claim_merged(const table::Claim&, Anchor) override {}
+  void on_claim_merged(const table::Claim& record, Anchor) override { disputes.on_claim_merged(record); }
   void on_claim_freed(const table::Claim&) override {}
   void on_moved(Ipv4 address, table::Location, table::Location after) override {
     if (after.anchor == kSelf) routes.stop_delivering(address);
