@@ -249,8 +249,25 @@ void Store::keep(const Claim& record) {
   kept.outlast(other);
 }
 
+std::vector<Claim> Store::kept_of_generation(const Claim& record) const {
+  const auto first_of = [&](table::Stamp generation) {
+    return kept_.lower_bound({record.address, record.phone, generation, 0});
+  };
+  std::vector<Claim> found;
+  for (auto next = first_of(record.generation); next != first_of(record.generation + 1); ++next)
+    found.push_back(next->second);
+  return found;
+}
+
+// A recalled lease is renewed as a new claim, which must fit beside it.
+bool Store::has_room_for(const Claim& record) const {
+  if (kept_.size() < kMaxKept || keeps(record)) return true;
+  return kept_.size() < 2 * kMaxKept &&
+         std::ranges::any_of(kept_of_generation(record), [](const Claim& kept) { return !kept.running(); });
+}
+
 void Store::save(const Claim& record, Done done) {
-  if (waiting_.size() >= kMaxUnwritten || (kept_.size() >= kMaxKept && !keeps(record))) {
+  if (waiting_.size() >= kMaxUnwritten || !has_room_for(record)) {
     context_.problem("disk_queue_full", "the lease file has no room for more leases, so one was not saved");
     refused_.push_back(std::move(done));
     return context_.after(refusal_timer_, 0s, [this] {
@@ -294,11 +311,7 @@ void Store::note(const Claim& record) {
 // seem too long for this one to supersede.
 void Store::note_ending(const Claim& ending) {
   std::vector<Claim> ended;
-  for (auto next = kept_.lower_bound({ending.address, ending.phone, ending.generation, 0});
-       next != kept_.end() &&
-       next->first < Claim::Name{ending.address, ending.phone, ending.generation + 1, 0};
-       ++next) {
-    Claim record = next->second;
+  for (Claim record : kept_of_generation(ending)) {
     if (record.same_claim(ending)) {
       ended.push_back(ending);
     } else if (supersedes(ending, record)) {

@@ -93,6 +93,8 @@ class Store {
   void load(Bytes file);
   void read_later_fields(Reader& in, Claim& record) const;
   void keep(const Claim& record);
+  std::vector<Claim> kept_of_generation(const Claim& record) const;  // and of its address and phone
+  bool has_room_for(const Claim& record) const;
   // As it must be written, so that it lasts as long as what is kept under its name.
   Claim covering(Claim record) const;
   bool add_note(const Claim& record);

@@ -421,6 +421,10 @@ TEST(Store, AFullFileStillTakesRenewalsAndRefusesTheRestAloud) {
   life.run(1s);
   EXPECT_EQ(answer, false);
   EXPECT_EQ(life.problems.size(), 1U);
+
+  // After a restart, a renewal has a fresh nonce.
+  Life restarted(disk);
+  EXPECT_TRUE(restarted.sync({lease(next)}));
 }
 
 TEST(Store, TheFileStaysSmall) {
