@@ -20,12 +20,10 @@ foreach(scenario ${scenarios})
   set_tests_properties(expected_to_fail.${name} PROPERTIES PASS_REGULAR_EXPRESSION "${check} +BROKEN")
 endforeach()
 
-# A generated workload, which is too long to keep as a file. About one seed in five holds.
+# A generated workload, which is too long to keep as a file. In this seed's district a quarter of the roams are late.
 add_test(NAME expected_to_fail.ferry-on-a-full-channel
-         COMMAND sh -c [[for seed in $(seq 5)
-                         do "$0" generate ferry --routers 30 --phones 1500 --seconds 20 --channel-kbps 1700 --seed $seed >ferry.jsonl &&
-                            "$0" run ferry.jsonl --engine sim --threads 1 || exit
-                         done]] $<TARGET_FILE:tidemesh-lab>)
+         COMMAND sh -c [["$0" generate ferry --routers 30 --phones 1500 --seconds 20 --channel-kbps 1700 --seed 3 >ferry.jsonl &&
+                         "$0" run ferry.jsonl --engine sim --threads 1]] $<TARGET_FILE:tidemesh-lab>)
 set_tests_properties(expected_to_fail.ferry-on-a-full-channel PROPERTIES PASS_REGULAR_EXPRESSION "roam_reached +BROKEN")
 
 # Any change of the wire moves these two to other seeds, so up to twelve are tried. Each takes minutes under
