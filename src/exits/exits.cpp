@@ -25,6 +25,8 @@ constexpr Duration kLately = 20s;
 // After a stall this long, word of a roam may come only with a catch-up.
 constexpr Duration kMissesRoams = 500ms;
 constexpr Duration kLongestCatchUp = 10s;
+// A server repeats its answer just as the phone repeats its SYN, which must therefore take the same exit.
+constexpr Duration kHandshake = 5s;
 constexpr Duration kListenEvery = 100ms;
 constexpr Duration kOneTry = 150ms;
 // A flow that is bound as idle for so long leaves its set.
@@ -253,7 +255,8 @@ void Exits::on_let_out(ExitId border, const LetOut::Phone& phone) {
   for (ToldFlow& flow : heard(phone.flows)) {
     if (forwarding_.is_anothers(flow, guest.phone)) continue;
     flow.exit = border;
-    const bool may_have_moved = flow.overflow() || flow.opening || (!flow.tcp() && flow.idle > kLately);
+    const bool may_have_moved =
+        flow.overflow() || (flow.opening && flow.idle > kHandshake) || (!flow.tcp() && flow.idle > kLately);
     ((may_have_moved || guest.complete) && guest.stale.size() < kMaxFlows ? guest.stale : news)
         .push_back(flow);
   }

@@ -5,29 +5,22 @@
 
 namespace tidemesh::exits {
 
-// No set holds more.
-inline constexpr size_t kMaxFlows = 52;
+// No set holds more, and they fit one message.
+inline constexpr size_t kMaxFlows = 116;
 
 struct ToldFlow : Flow {
-  uint16_t idle_seconds = 0;
+  static constexpr size_t kBytes = 9;
+
   Duration waited{};  // for its exit
-  auto fields() { return std::tie(fingerprint, exit, idle_seconds, state, closing, opening, waited); }
 };
 
-inline ToldFlow told(const Flow& flow, Duration waited = {}) {
-  return {flow, static_cast<uint16_t>(std::chrono::ceil<Seconds>(flow.idle).count()), waited};
-}
+void put(Writer& out, const ToldFlow& flow);
+void get(Reader& in, ToldFlow& flow);
 
-// Those that a set could hold, with Flow::idle filled in.
-inline std::vector<ToldFlow> heard(const std::vector<ToldFlow>& all) {
-  std::vector<ToldFlow> sound;
-  for (const ToldFlow& flow : all) {
-    if (sound.size() < kMaxFlows && flow.fingerprint >> 22 == 0 && flow.exit.value_or(0) >> 24 == 0 &&
-        flow.state <= Flow::State::ended)
-      sound.emplace_back(flow).idle = Seconds(flow.idle_seconds);
-  }
-  return sound;
-}
+inline ToldFlow told(const Flow& flow, Duration waited = {}) { return {flow, waited}; }
+
+// Those that a set could hold.
+std::vector<ToldFlow> heard(const std::vector<ToldFlow>& all);
 
 // From a phone's old router to its new one.
 struct HandFlows {

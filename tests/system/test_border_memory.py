@@ -7,7 +7,7 @@ from pathlib import Path
 from rig import Network, Router, wait_for
 from rig.border import SERVER, add_border, add_internet
 
-WHOLE_SETS = re.compile(r"value_size:\s*424\nmax_entries:\s*65536\n.*?memlock:\s*(\d+)", re.DOTALL)
+WHOLE_SETS = re.compile(r"value_size:\s*960\nmax_entries:\s*65536\n.*?memlock:\s*(\d+)", re.DOTALL)
 
 
 def bytes_of_whole_sets(border: Router) -> int:

@@ -59,9 +59,10 @@ class FlowStore : public Forwarding {
     for (const Flow& flow : flows) {
       if (flow.overflow()) continue;
       FlowSet::Entry* place = set.find(beat, flow.fingerprint);
-      if (place == nullptr) place = set.room(beat, flow.fingerprint, FlowSet::kWays);
-      if (place == nullptr) place = set.vacate(beat, flow.fingerprint);
-      if (place != nullptr) *place = entry_of(flow, beat);
+      const FlowSet::Entry entry = entry_of(flow, beat);
+      const auto most = entry.counts(beat) ? FlowSet::Price::call : FlowSet::Price::closed;
+      if (place == nullptr) place = set.make_room(beat, flow.fingerprint, most);
+      if (place != nullptr) *place = entry;
     }
     set.incomplete = complete ? 0 : 1;
     if (!complete) set.homecoming = {};

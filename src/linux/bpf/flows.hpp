@@ -80,12 +80,15 @@ struct FlowSet {
   static constexpr __u32 kClosingLife = 112;  // the far end may not have finished
   // A flow that has been silent here for longer may have been ended, and have begun again elsewhere.
   static constexpr __u32 kGuessLife = 28;
-  static constexpr __u32 kRows = 3;
+  static constexpr __u32 kRows = 7;
   static constexpr __u32 kWays = 16;
   // The rest of a row is for a handover, which must fit beside what the phone has opened since it came.
   static constexpr __u32 kOpenWays = 14;
 
   enum State : __u32 { open, waiting, ended, only_syn };  // Flow::State, and `open` with Flow::opening
+
+  // Of a place, by the flow that has it. A `closed` or `silent` one is spent, and would be forgotten.
+  enum class Price : __u32 { free, closed, silent, connection, call, barred };
 
   // Read and written whole, since nothing locks it.
   struct Entry {
@@ -125,13 +128,18 @@ struct FlowSet {
       if (role != Role::opening || place->plain_state() == open) entry = *place;
       entry.state = entry.plain_state();
     } else {
+      // Ahead of the branches, or the kernel's verifier would walk the row once for each.
+      const Offer offer = cheapest(beat, fingerprint, kOpenWays);
       Entry& rest = overflow[fingerprint % kFlowKinds];
       const bool overflowed = rest.counts(beat);
       const bool may_be_old = incomplete != 0 || (!overflowed && looks_old(now, fingerprint));
       if (wraps && may_be_old && role != Role::opening) return {Course::guess, best * (1 - steering.holds)};
-      place = room(beat, fingerprint, kOpenWays);
-      if (place == nullptr) place = vacate(beat, fingerprint);
-      if (overflowed && (role != Role::opening || (place == nullptr && rest.state == open))) {
+      // A connection loses nothing in an overflow that works, but a call there cannot wait for its exit.
+      const bool can_overflow = (fingerprint & kFlowIsTcp) != 0 && rest.state == open;
+      place = take(beat, fingerprint, offer, can_overflow ? Price::connection : Price::call);
+      // To give an overflow that waits another exit would reset all its connections, so the new one waits
+      // too.
+      if (overflowed && (role != Role::opening || (place == nullptr && rest.state != ended))) {
         entry.exit = rest.exit;
         entry.state = rest.state;
       }
@@ -162,8 +170,7 @@ struct FlowSet {
     Entry* place = find(beat, fingerprint);
     if (guess && !bears_out_guess(place, beat)) return false;
     Entry entry = as_let_out(place, fingerprint, role, mark);
-    if (place == nullptr) place = room(beat, fingerprint, kWays);
-    if (place == nullptr) place = vacate(beat, fingerprint);
+    if (place == nullptr) place = make_room(beat, fingerprint);
     if (place == nullptr) {
       place = &overflow[fingerprint % kFlowKinds];
       entry.fingerprint = fingerprint % kFlowKinds;
@@ -188,33 +195,8 @@ struct FlowSet {
     return nullptr;
   }
 
-  // No flow in use is ever pushed out, nor an open TCP connection.
-  __attribute__((always_inline)) Entry* room(__u32 beat, __u32 fingerprint, __u32 ways) {
-    Entry* row = row_of(fingerprint);
-    for (__u32 way = 0; way < ways; ++way) {
-      if (!row[way].lives(beat)) return &row[way];
-    }
-    for (__u32 way = 0; way < ways; ++way) {
-      if (row[way].is_spent(beat)) return &row[way];
-    }
-    return nullptr;
-  }
-
-  // Makes room by leaving a flow to its kind's overflow, where that keeps its exit. If the flow is in use,
-  // its next packet takes another's place in turn, so the places settle on those that are.
-  __attribute__((always_inline)) Entry* vacate(__u32 beat, __u32 fingerprint) {
-    Entry* row = row_of(fingerprint);
-    const __u32 first = fingerprint / kFlowKinds + beat;
-    for (__u32 step = 0; step < kWays; ++step) {
-      Entry& flow = row[(first + step) % kWays];
-      const __u32 kind = flow.fingerprint % kFlowKinds;
-      Entry rest = overflow[kind];
-      if (!rest.counts(beat)) rest = {.fingerprint = kind, .exit = flow.exit};
-      if (!flow.lives(beat) || flow.exit != rest.exit || flow.plain_state() != rest.plain_state()) continue;
-      overflow[kind] = after_use(rest, beat, Role::middle);
-      return &flow;
-    }
-    return nullptr;
+  __attribute__((always_inline)) Entry* make_room(__u32 beat, __u32 fingerprint, Price most = Price::call) {
+    return take(beat, fingerprint, cheapest(beat, fingerprint, kWays), most);
   }
 
   Entry rows[kRows][kWays];
@@ -225,10 +207,53 @@ struct FlowSet {
  private:
   friend struct FewFlows;
 
+  // A place's price, then what its flow is worth beside others at that price, and then its way.
+  using Offer = __u64;
+  static constexpr Offer kPerPrice = Offer{2} * kBeats * kWays;
+
   // Of a packet that opens no connection. A datagram in IPv6 loses nothing by another exit.
   __attribute__((always_inline)) bool looks_old(__u64 now, __u32 fingerprint) {
     if (fingerprint % kFlowKinds != kFlowIsV4) return (fingerprint & kFlowIsTcp) != 0;
     return homecoming.holds(now, fingerprint / kFlowKinds);
+  }
+
+  // As it would be with that flow in it.
+  __attribute__((always_inline)) Entry overflow_for(const Entry& flow, __u32 beat) const {
+    const __u32 kind = flow.fingerprint % kFlowKinds;
+    return overflow[kind].counts(beat) ? overflow[kind] : Entry{.fingerprint = kind, .exit = flow.exit};
+  }
+
+  __attribute__((always_inline)) Price price_of(const Entry& flow, __u32 beat, bool reserved) const {
+    const bool tcp = (flow.fingerprint & kFlowIsTcp) != 0;
+    if (!flow.counts(beat)) {
+      if (reserved) return Price::barred;
+      if (!flow.lives(beat)) return Price::free;
+      return tcp ? Price::closed : Price::silent;
+    }
+    const Entry rest = overflow_for(flow, beat);
+    if (flow.exit != rest.exit || flow.plain_state() != rest.plain_state()) return Price::barred;
+    return tcp ? Price::connection : Price::call;
+  }
+
+  __attribute__((always_inline)) Offer cheapest(__u32 beat, __u32 fingerprint, __u32 ways) {
+    const Entry* row = row_of(fingerprint);
+    Offer least = static_cast<__u32>(Price::barred) * kPerPrice;
+    for (__u32 way = 0; way < kWays; ++way) {
+      const auto price = static_cast<__u32>(price_of(row[way], beat, way >= ways));
+      const __u64 worth = (2 - row[way].closing) * kBeats - 1 - row[way].idle(beat);
+      least -= beyond(least, price * kPerPrice + worth * kWays + way);
+    }
+    return least;
+  }
+
+  // A flow in use is left to its kind's overflow. Its next packet takes another's place in turn, so the
+  // places settle on the busiest.
+  __attribute__((always_inline)) Entry* take(__u32 beat, __u32 fingerprint, Offer offer, Price most) {
+    if (offer / kPerPrice > static_cast<__u32>(most)) return nullptr;
+    Entry& flow = row_of(fingerprint)[opaque(offer) % kWays];
+    if (flow.counts(beat))
+      overflow[flow.fingerprint % kFlowKinds] = after_use(overflow_for(flow, beat), beat, Role::middle);
+    return &flow;
   }
 
   __attribute__((always_inline)) static bool bears_out_guess(const Entry* known, __u32 beat) {
@@ -259,7 +284,7 @@ struct FlowSet {
   }
 };
 
-// With the kernel's own 64 bytes, it fits an allocation of 512.
-static_assert(sizeof(FlowSet) <= 448);
+// With the kernel's own 64 bytes, it fits an allocation of 1,024.
+static_assert(sizeof(FlowSet) <= 960);
 
 }  // namespace tidemesh::bpf

@@ -1,7 +1,9 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
 
+#include "exits/messages.hpp"
 #include "linux/bpf/flows.hpp"
 
 namespace tidemesh::bpf {
@@ -141,10 +143,86 @@ TEST_F(PhonesFlows, WaitForALostExitWhileNewOnesLeaveAFullSetByAnother) {
     ASSERT_EQ(send(tcp(port)).exit, port < kMany ? kWest : kEast);
 }
 
+TEST_F(PhonesFlows, WaitForALostExitHoweverManyAreOpenedMeanwhile) {
+  for (__u32 port = 1; port < kMany; ++port) send(tcp(port), Role::opening);
+  lose(kWest);
+  walk_near(kEast);
+  for (__u32 port = kMany; port < 2 * kMany; ++port) send(tcp(port), Role::opening);
+  for (__u32 port = 1; port < kMany; ++port) ASSERT_EQ(send(tcp(port)).exit, kWest);
+}
+
+TEST_F(PhonesFlows, KeepACallInItsPlaceHoweverManyConnectionsAreOpened) {
+  send(udp(1));
+  wait(20);
+  for (const __u32 exit : {kWest, kEast}) {
+    walk_near(exit);
+    for (__u32 port = 1; port < kMany; ++port) send(tcp(port), Role::opening);
+  }
+  EXPECT_NE(set_.find(FlowSet::beat_of(now_), udp(1)), nullptr);
+}
+
+TEST_F(PhonesFlows, ForgetClosedConnectionsBeforeASilentCall) {
+  send(udp(1));
+  walk_near(kEast);
+  for (__u32 port = 1; port < 150; ++port) {
+    send(tcp(port), Role::opening);
+    send(tcp(port), Role::closing);
+    wait(1);
+  }
+  EXPECT_EQ(send(udp(1)).exit, kWest);
+}
+
 TEST_F(PhonesFlows, LeaveABorderAsGuessesOnlyIfItKnowsThem) {
   EXPECT_FALSE(set_.let_out(now_, udp(1), Role::middle, true));
   EXPECT_TRUE(set_.let_out(now_, udp(1), Role::middle, false));
   EXPECT_TRUE(set_.let_out(now_, udp(1), Role::middle, true));
+}
+
+TEST(ToldFlows, SurviveTheWire) {
+  static_assert(exits::kMaxFlows == FlowSet::kRows * FlowSet::kWays + kFlowKinds);
+  const exits::HandFlows sent{
+      .flows = {exits::told({kFingerprints - 1, kExit - 1, 2h, Flow::State::ended, true}, 35s),
+                exits::told({.fingerprint = 5, .opening = true}),
+                exits::told({.exit = 0, .state = Flow::State::waiting}, 7s)}};
+  const Buffer bytes = encode(sent);
+  Reader in(bytes);
+  const auto topic = static_cast<Topic>(in.u8());
+  const auto got = std::get<0>(decode<std::variant<exits::HandFlows>>(topic, in).value()).flows;
+  ASSERT_EQ(got.size(), sent.flows.size());
+  for (size_t i = 0; i < got.size(); ++i) {
+    EXPECT_TRUE(got[i] == sent.flows[i]) << i;
+    EXPECT_EQ(got[i].waited, sent.flows[i].waited) << i;
+  }
+}
+
+using FullSetExpectedToFail = PhonesFlows;
+
+TEST_F(FullSetExpectedToFail, ACallHasAPlaceBesideTheConnectionsOfTwoExits) {
+  for (__u32 port = 1; port < kMany; ++port) send(tcp(port), Role::opening);
+  walk_near(kEast);
+  for (__u32 port = kMany; port < 2 * kMany; ++port) send(tcp(port), Role::opening);
+  send(udp(1));
+  const bool placed = set_.find(FlowSet::beat_of(now_), udp(1)) != nullptr;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(placed), "placed");
+}
+
+TEST_F(FullSetExpectedToFail, AllThatThreeBordersTellOfKeepTheirExits) {
+  constexpr __u32 kEach = 80;
+  for (__u32 port = 0; port < 3 * kEach; ++port) {
+    if (FlowSet::Entry* place = set_.make_room(0, tcp(port))) *place = {tcp(port), kWest + port / kEach};
+  }
+  int moved = 0;
+  for (__u32 port = 0; port < 3 * kEach; ++port) moved += send(tcp(port)).exit != kWest + port / kEach;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(moved, 0), "moved");
+}
+
+TEST_F(FullSetExpectedToFail, EveryNewConnectionAvoidsALostExit) {
+  for (__u32 port = 1; port < kMany; ++port) send(tcp(port), Role::opening);
+  lose(kWest);
+  walk_near(kEast);
+  int delayed = 0;
+  for (__u32 port = kMany; port < 2 * kMany; ++port) delayed += send(tcp(port), Role::opening).exit == kWest;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delayed, 0), "delayed");
 }
 
 }  // namespace

@@ -1,0 +1,51 @@
+#include "exits/messages.hpp"
+
+#include "exits/waits.hpp"
+#include "mesh/mesh.hpp"
+
+namespace tidemesh::exits {
+namespace {
+
+constexpr Duration kWaitUnit = 140ms;
+constexpr int kIdleBits = 13;
+constexpr uint32_t kMostIdle = (1 << kIdleBits) - 1;
+constexpr uint32_t kOpening = 1 << kIdleBits;
+constexpr uint32_t kClosing = 2 << kIdleBits;
+constexpr uint32_t kHasExit = 4 << kIdleBits;
+constexpr size_t kOtherFields = 32;
+
+static_assert(Waits::kPatience <= UINT8_MAX * kWaitUnit);
+static_assert(kMaxFlows * ToldFlow::kBytes + kOtherFields <= mesh::kMaxPayload);
+
+}  // namespace
+
+void put(Writer& out, const ToldFlow& flow) {
+  const uint32_t flags =
+      (flow.exit ? kHasExit : 0) | (flow.closing ? kClosing : 0) | (flow.opening ? kOpening : 0);
+  out.number(flow.fingerprint << 2 | static_cast<uint32_t>(flow.state), 3).number(flow.exit.value_or(0), 3);
+  out.u16(flags | std::min<int64_t>(std::chrono::ceil<Seconds>(flow.idle).count(), kMostIdle));
+  out.u8((flow.waited + kWaitUnit / 2) / kWaitUnit);
+}
+
+void get(Reader& in, ToldFlow& flow) {
+  const uint32_t name = in.number(3);
+  const uint32_t exit = in.number(3);
+  const uint32_t use = in.u16();
+  flow.fingerprint = name >> 2;
+  flow.state = static_cast<Flow::State>(name % 4);
+  if ((use & kHasExit) != 0) flow.exit = exit;
+  flow.idle = Seconds(use & kMostIdle);
+  flow.closing = (use & kClosing) != 0;
+  flow.opening = (use & kOpening) != 0;
+  flow.waited = in.u8() * kWaitUnit;
+}
+
+std::vector<ToldFlow> heard(const std::vector<ToldFlow>& all) {
+  std::vector<ToldFlow> sound;
+  for (const ToldFlow& flow : all) {
+    if (sound.size() < kMaxFlows && flow.state <= Flow::State::ended) sound.push_back(flow);
+  }
+  return sound;
+}
+
+}  // namespace tidemesh::exits
