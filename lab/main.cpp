@@ -17,6 +17,7 @@
 #include "sim/heap.hpp"
 #include "sim/simulator.hpp"
 #include "span/failure.hpp"
+#include "span/roster.hpp"
 #include "world/options.hpp"
 
 namespace tidemesh::lab {
@@ -64,6 +65,8 @@ void check_memory(const Scenario& scenario) {
 int execute(RunCommand& run) {
   Scenario scenario = read_scenario_file(run.scenario);
   scenario.seed = run.seed.value_or(scenario.seed);
+  if (!run.procs.machines.empty())
+    run.procs.machine_of = span::stretches(scenario, run.procs.machines.size());
   if (!run.procs.recover.empty()) scenario = procs::deserted(std::move(scenario));
   RunOptions& options = run.options;
   check_options(scenario, options);

@@ -23,6 +23,7 @@ struct ProcsOptions {
   std::string recover;      // such a file of an earlier run, whose leases are looked for
   // HOST:PORT of each machine that takes part, if there are several, and this one's place among them.
   std::vector<std::string> machines;
+  std::vector<uint32_t> machine_of;  // each router's, by the scenario before --recover empties it
   uint32_t index = 0;
   uint32_t wait_s = 30;  // for the others to start
   // For babeld and bird, in seconds.

@@ -38,9 +38,9 @@ struct Courier::Header {
   uint64_t received = 0;
 };
 
-Courier::Courier(const Roster& roster, const Scenario& scenario, Terms terms)
+Courier::Courier(const Roster& roster, std::vector<uint32_t> machine_of, Terms terms)
     : roster_(roster),
-      machine_of_(stretches(scenario, roster.size())),
+      machine_of_(std::move(machine_of)),
       conductor_(stretch_of(machine_of_, 0).conductor),
       terms_(terms),
       incarnation_(std::random_device()()),
@@ -121,14 +121,17 @@ bool Courier::measuring(Time time) const {
   return time >= origin_.load() && time - origin_.load() <= world_->plan().end();
 }
 
+bool Courier::can_wait(const Letter& letter) const {
+  if (!std::holds_alternative<letters::Address>(letter.body))
+    return std::holds_alternative<letters::Progress>(letter.body);
+  return origin_.load() == kNever || world_->plan().notice_to_all(kWaitForCompany) > kWaitForCompany;
+}
+
 void Courier::send(const Letter& letter) {
   if (const auto* begin = std::get_if<letters::Begin>(&letter.body)) origin_ = begin->origin;
   Packer out;
   pack_letter(out, letter);
-  // The warm-up has thousands of these a second, and each would take a datagram to every machine.
-  const bool can_wait = origin_.load() == kNever && (std::holds_alternative<letters::Address>(letter.body) ||
-                                                     std::holds_alternative<letters::Progress>(letter.body));
-  const Time leave_by = can_wait ? monotonic_now() + kHeartbeat : Time{};
+  const Time leave_by = can_wait(letter) ? monotonic_now() + kWaitForCompany : Time{};
   const std::lock_guard lock(mutex_);
   for (uint32_t machine = 0; machine < peers_.size(); ++machine) {
     if (letter.to == kNone ? machine == roster_.own() : machine != machine_of_[letter.to]) continue;

@@ -31,7 +31,7 @@ class Courier {
     std::function<void(std::exception_ptr)> failed;
   };
 
-  Courier(const Roster& roster, const Scenario& scenario, Terms terms);
+  Courier(const Roster& roster, std::vector<uint32_t> machine_of, Terms terms);
 
   // The World's Time{} on this machine's CLOCK_MONOTONIC. meet() sets it, and it is kept right from then on.
   const std::atomic<Time>& epoch() const { return epoch_; }
@@ -62,6 +62,7 @@ class Courier {
     int64_t trips = 0;
   };
 
+  bool can_wait(const Letter& letter) const;
   void send(const Letter& letter);
   void turn();
   void tell(uint32_t machine, const Lane::Parcel* parcel);

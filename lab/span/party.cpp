@@ -53,7 +53,7 @@ void join(Share& all, Share more, const std::string& machine) {
 
 Party::Party(const Scenario& scenario, const RunOptions& options, const ProcsOptions& procs)
     : roster_(procs.machines, procs.index),
-      courier_(roster_, scenario, terms_of(scenario, options, procs)),
+      courier_(roster_, procs.machine_of, terms_of(scenario, options, procs)),
       gathering_(roster_) {}
 
 std::optional<Share> Party::pool(Share own, const Plan& plan) {

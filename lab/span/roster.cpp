@@ -32,28 +32,65 @@ sockaddr_in resolve(const std::string& name) {
   return address;
 }
 
+// Each router counts for one, and a sixth as much again is shared out by where phones arrive. So a router in
+// a ferry's crowd counts for about 2.5, as was measured.
+std::vector<double> work_of(const Scenario& scenario) {
+  std::vector<double> work(scenario.routers.size(), 1);
+  const auto arrives = [](const Step& step) { return step.to != kNone; };
+  const auto arrivals = std::ranges::count_if(scenario.steps, arrives);
+  for (const Step& step : scenario.steps) {
+    if (arrives(step)) work[step.to] += work.size() / 6.0 / arrivals;
+  }
+  return work;
+}
+
 // Routers that stay together, if that leaves no machine idle.
 struct Group {
   std::vector<RouterIndex> routers;
+  double work = 0;
   size_t machines = 1;
 
-  double load() const { return 1.0 * routers.size() / machines; }
+  double load() const { return work / machines; }
+  void add(RouterIndex router, std::span<const double> works) {
+    routers.push_back(router);
+    work += works[router];
+  }
 };
 
-// Returns each machine's routers.
-std::vector<std::vector<RouterIndex>> deal(const Scenario& scenario, std::vector<Group> groups,
-                                           size_t machines) {
+// Into a piece for each of its machines. Their work is equal, and none is empty.
+std::vector<Group> cut(const Group& group, std::span<const double> work) {
+  std::vector<Group> pieces(1);
+  double given = 0;
+  for (size_t left = group.routers.size(); const RouterIndex router : group.routers) {
+    const bool full = given > 0 && given + work[router] / 2 > pieces.size() * group.load();
+    if (left-- == group.machines - pieces.size() || full) pieces.emplace_back();
+    pieces.back().add(router, work);
+    given += work[router];
+  }
+  return pieces;
+}
+
+// Returns each machine's routers. A city's busiest pieces go to the first machines.
+std::vector<Group> deal(const Scenario& scenario, const std::vector<uint32_t>& group_of, size_t machines) {
+  const std::vector<double> work = work_of(scenario);
+  std::vector<Group> groups(std::ranges::max(group_of) + 1);
+  std::vector<RouterIndex> eastward = all_routers(scenario);
+  std::ranges::stable_sort(eastward, {}, [&](RouterIndex router) { return scenario.routers[router].x; });
+  for (const RouterIndex router : eastward) groups[group_of[router]].add(router, work);
+  const auto need = [](const Group& group) {
+    return group.machines < group.routers.size() ? group.load() : 0;
+  };
   for (size_t used = groups.size(); used < machines; ++used)
-    ++std::ranges::max_element(groups, {}, &Group::load)->machines;
-  std::ranges::stable_sort(groups, std::greater(), &Group::load);
-  std::vector<std::vector<RouterIndex>> dealt(machines);
-  for (auto& [routers, parts] : groups) {
-    std::ranges::stable_sort(routers, {}, [&](RouterIndex router) { return scenario.routers[router].x; });
-    std::vector<std::vector<RouterIndex>> pieces(parts);
-    for (size_t rank = 0; rank < routers.size(); ++rank)
-      pieces[rank * parts / routers.size()].push_back(routers[rank]);
-    for (const auto& piece : pieces)
-      std::ranges::copy(piece, std::back_inserter(*std::ranges::min_element(dealt, {}, std::ranges::size)));
+    ++std::ranges::max_element(groups, {}, need)->machines;
+
+  std::vector<Group> pieces;
+  for (const Group& group : groups) std::ranges::move(cut(group, work), std::back_inserter(pieces));
+  if (groups.size() == 1) return pieces;
+  std::ranges::stable_sort(pieces, std::greater(), &Group::work);
+  std::vector<Group> dealt(machines);
+  for (const Group& piece : pieces) {
+    Group& idlest = *std::ranges::min_element(dealt, {}, &Group::work);
+    for (const RouterIndex router : piece.routers) idlest.add(router, work);
   }
   return dealt;
 }
@@ -64,17 +101,13 @@ std::vector<uint32_t> stretches(const Scenario& scenario, size_t machines) {
   const size_t count = scenario.routers.size();
   if (machines > count)
     throw BadInput(fmt::format("{} routers are too few for {} machines", count, machines));
-  const std::vector<uint32_t> district_of = districts_of(scenario);
-  std::vector<Group> districts(std::ranges::max(district_of) + 1);
-  for (RouterIndex router = 0; router < count; ++router)
-    districts[district_of[router]].routers.push_back(router);
-  auto dealt = deal(scenario, std::move(districts), machines);
+  auto dealt = deal(scenario, districts_of(scenario), machines);
   // A long link to an outpost does not make a city.
-  const auto nearly_idle = [&](const auto& routers) { return 4 * routers.size() * machines < count; };
-  if (std::ranges::any_of(dealt, nearly_idle)) dealt = deal(scenario, {{all_routers(scenario)}}, machines);
+  const auto nearly_idle = [&](const Group& group) { return 4 * group.work * machines < count; };
+  if (std::ranges::any_of(dealt, nearly_idle)) dealt = deal(scenario, std::vector<uint32_t>(count), machines);
   std::vector<uint32_t> machine_of(count);
   for (uint32_t machine = 0; machine < machines; ++machine) {
-    for (const RouterIndex router : dealt[machine]) machine_of[router] = machine;
+    for (const RouterIndex router : dealt[machine].routers) machine_of[router] = machine;
   }
   return machine_of;
 }

@@ -8,7 +8,7 @@
 namespace tidemesh::lab::span {
 
 // The machine that runs each router: a city is divided at its trunks, and a district from west to east, into
-// stretches of equal size. Throws BadInput if there are more machines than routers.
+// stretches of equal work. Throws BadInput if there are more machines than routers.
 std::vector<uint32_t> stretches(const Scenario& scenario, size_t machines);
 // Without Stretch::send.
 Stretch stretch_of(const std::vector<uint32_t>& machine_of, uint32_t machine);

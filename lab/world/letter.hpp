@@ -48,6 +48,10 @@ struct Begin { Time origin; };
 
 }  // namespace letters
 
+// New phones bring thousands of Address and Progress letters a second, too many for a datagram each to every
+// machine.
+inline constexpr Duration kWaitForCompany = 100ms;
+
 struct Letter {
   using Body = std::variant<letters::Frame, letters::Station, letters::StationTimeout, letters::EngineWake,
                             letters::RouterStep, letters::BounceEnd, letters::End, letters::PhoneWake,

@@ -17,8 +17,9 @@ struct Plan {
   // A sampled roam.
   struct Handover {
     uint32_t step;
-    RouterIndex place;  // where its probes come from; kNone is the internet
-    uint32_t hops;      // that they are likely to take
+    RouterIndex place;   // where its probes come from; kNone is the internet
+    uint32_t hops;       // that they are likely to take
+    Duration on_trunks;  // their delay between districts
   };
   // A phone's part in the scenario. Steps are positions in Scenario::steps, in order.
   struct Script {
@@ -39,7 +40,8 @@ struct Plan {
   // How far ahead the lab writes its own letters, such as a probe from afar. Another district may be on
   // another machine.
   Duration notice(RouterIndex from, RouterIndex to) const;
-  Duration notice_to_all() const { return notice_to_all_; }
+  // The same for a letter to every router, which may `wait` before it leaves its machine.
+  Duration notice_to_all(Duration wait) const;
   Duration end() const { return scenario.length + options.tail; }
   // Those that begin from time 0 to the end.
   size_t seconds() const { return std::chrono::ceil<Seconds>(end()).count(); }
@@ -73,7 +75,7 @@ struct Plan {
 
   std::vector<uint32_t> arrivals_;  // in each second
   std::vector<uint32_t> districts_;
-  Duration notice_to_all_;
+  bool city_;
 };
 
 }  // namespace tidemesh::lab

@@ -96,7 +96,8 @@ void Prober::start_flow(uint32_t step) {
 Time Prober::next_handover() const {
   const auto& roams = plan_.scripts[phone_.index()].handovers;
   if (handovers_begun_ == roams.size()) return kNever;
-  return phone_.site().shard().when(plan_.scenario.steps[roams[handovers_begun_].step].t - kLeadFromAfar);
+  const Plan::Handover& next = roams[handovers_begun_];
+  return phone_.site().shard().when(plan_.scenario.steps[next.step].t - kLeadFromAfar - next.on_trunks);
 }
 
 void Prober::start_handover(const Plan::Handover& handover) {
@@ -111,7 +112,8 @@ void Prober::start_handover(const Plan::Handover& handover) {
   if (plan_.scenario.channel_kbps) lead = std::min(lead, kLeadFromUplink + kLeadPerHop * handover.hops);
   task.series.sparse = spares_air(step);
   task.place = handover.place;
-  task.next = std::max(now(), roam - lead) + phone_.random().between(0ms, kCloseInterval);
+  task.on_trunks = handover.on_trunks;
+  task.next = std::max(now(), roam - lead - task.on_trunks) + phone_.random().between(0ms, kCloseInterval);
   if (through_nat(task)) open_connection();
 }
 
@@ -323,7 +325,7 @@ Duration Prober::interval(const Task& task) const {
     const Step& roam = plan_.scenario.steps[series.step];
     if (task.since == kNever) waited = phone_.site().shard().elapsed() - roam.t - roam.dark;
     // Probes for a phone that stays off the air would only fill the links.
-    if (waited < kPromise) return std::max(kCloseInterval, -waited - kLongestLead);
+    if (waited < kPromise) return std::max(kCloseInterval, -waited - kLongestLead - task.on_trunks);
   }
   if (waited < 3s) return 200ms;
   return waited < 15s ? 500ms : 2s;

@@ -49,7 +49,8 @@ class Prober {
     uint32_t first_try = 0;  // the number of its first probe since it last had to connect
     Time waited_at;
     Time sent_at;
-    Duration notice{};  // never falls, so that its probes stay in order
+    Duration on_trunks{};  // handover: it begins that much sooner
+    Duration notice{};     // never falls, so that its probes stay in order
 
     void connect_again() {
       connection = {};

@@ -51,7 +51,8 @@ class Shard {
   void post(Letter letter);
   template <class Body>
   void broadcast(uint64_t stamp, const Body& body) {
-    const Time at = now_ + plan_.notice_to_all();
+    const Time at =
+        now_ + plan_.notice_to_all(std::is_same_v<Body, letters::Address> ? kWaitForCompany : 0ms);
     for (uint32_t shard = 0; shard < outboxes_.size(); ++shard) post(shard, {at, stamp, kNone, body});
     if (seating_.stretch.send) seating_.stretch.send({at, stamp, kNone, body});
   }

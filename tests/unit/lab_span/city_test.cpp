@@ -63,6 +63,17 @@ TEST(City, IsDividedAmongMachinesAtItsTrunks) {
   }
 }
 
+TEST(Stretches, AreShorterWhereTheCrowdIsButNeverEmpty) {
+  Scenario district = generate({.workload = "ferry", .routers = 60, .phones = 0});
+  for (const RouterIndex crowded : all_routers(district)) {
+    district.steps = {{.verb = Verb::roam, .to = crowded}};
+    const std::vector<uint32_t> machine_of = stretches(district, 4);
+    EXPECT_LT(std::ranges::count(machine_of, machine_of[crowded]), 15);
+    const std::vector<uint32_t> own = stretches(district, 60);
+    EXPECT_EQ(std::set(own.begin(), own.end()).size(), 60);
+  }
+}
+
 TEST(Stretches, StayEqualIfATrunkLeadsOnlyToAnOutpost) {
   Scenario district = generate({.workload = "ferry", .routers = 39, .phones = 0});
   district.routers.push_back({.id = 39});

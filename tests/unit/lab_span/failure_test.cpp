@@ -12,9 +12,10 @@ namespace {
 TEST(Failure, TakesOneStretchOutForGood) {
   const Scenario day = generate({.workload = "day", .routers = 60, .phones = 60});
   const std::vector<uint32_t> machine_of = stretches(day, 3);
-  EXPECT_EQ(std::ranges::count(machine_of, 1), 20);
+  EXPECT_EQ(std::ranges::count(machine_of, 1), 22);
   for (const std::string by : {"cut", "kill"}) {
     const Scenario failed = with_failure(day, {.machines = 3, .stretch = 1, .at_s = 25, .by = by});
+    EXPECT_EQ(stretches(failed, 3), machine_of);
     Truth truth(failed);
     const auto joined = [&](Duration t) {
       truth.advance(t);
