@@ -9,3 +9,5 @@ On one machine of 32 cores, `storm` with 1,200 routers and NAT is always void, a
 2. Do `storm` and `rush` hold with 5,000 routers and 250,000 phones, also when a machine is lost, and when all lose power?
 
 The first three runs left two more, for 20 and 40 machines. Is a run valid if each machine has whole districts, or if its cores never sleep? And how does the burst grow from 1,200 routers to 2,400?
+
+Those were void too, so 36 machines try once more for a valid run: 30 districts, on the 30 machines that keep time best. They also rehearse a city's power cut, before one of five times the size.
