@@ -90,7 +90,7 @@ Four runs of four broke a call, after 80 to 220 s.
 
 | Option | Result |
 |---|---|
-| Seven rows and not three | Not built. It doubles a border's memory, no longer fits one message, and only moves the bound. |
+| Seven rows and not three | Not built [until later](browsing-phones.md). It doubles a border's memory, no longer fits one message, and only moves the bound. |
 | Forget the least recently used, as a NAT does | Not built. A phone with 200 live connections would lose most of them at every roam. |
 | **Push out a flow that has its overflow's exit** | Chosen. That forgets nothing, and a flow in use takes a place back with its next packet, so no ages need comparing. The same run lasted 409 s, or 120 faults. |
 
