@@ -105,7 +105,8 @@ struct Echoed {
   static constexpr Topic kTopic = Topic::echoed;
   uint32_t sent = 0;
   uint32_t arrived = 0;  // by the clock of the router that answers
-  auto fields() { return std::tie(sent, arrived); }
+  uint32_t kept = 0;     // microseconds from then until its daemon answered
+  auto fields() { return std::tie(sent, arrived, kept); }
 };
 
 }  // namespace tidemesh::mesh

@@ -164,7 +164,8 @@ void Pacer::on_sent(Time left) {
 }
 
 void Pacer::on_echo(NeighbourId neighbour, const Echo& echo) {
-  links_.send(neighbour, encode(Echoed{echo.sent, stamp_of(context_.arrived)}));
+  const uint32_t arrived = stamp_of(context_.arrived);
+  links_.send(neighbour, encode(Echoed{echo.sent, arrived, stamp_of(context_.now) - arrived}));
 }
 
 void Pacer::on_echoed(NeighbourId neighbour, const Echoed& echoed) {
@@ -180,8 +181,10 @@ void Pacer::on_echoed(NeighbourId neighbour, const Echoed& echoed) {
     pace.unanswered.erase(pace.unanswered.begin(), echo + 1);
   }
   // A queue that drops echoes is full. If there was one already when the link was first timed, most of it
-  // shows only in the round trip.
-  const bool overflows = lost && context_.arrived - sent - wait - kFullQueue > pace.least_trip;
+  // shows only in round trips. It shows in every one, unlike a stall or a queue on the way back.
+  const Duration trip = context_.arrived - sent - 1us * echoed.kept - std::max(wait, held);
+  pace.least_echo_trip = std::min(pace.least_echo_trip, trip);
+  const bool overflows = lost && pace.least_echo_trip - kFullQueue > pace.least_trip;
   // The daemon's own delay is no queue. But it may have come after the echo left, so a wait that it could
   // account for shows nothing.
   const Duration aim = aim_at(pace.capacity);

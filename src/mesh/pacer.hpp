@@ -65,7 +65,8 @@ class Pacer {
     // The one-way delay with no queue, plus the difference between the two clocks.
     std::optional<uint32_t> base_delay;
     Time answered_at;
-    Duration least_trip = Duration::max();  // by Babel, which times a link before phones use it
+    Duration least_trip = Duration::max();       // by Babel, which times a link before phones use it
+    Duration least_echo_trip = Duration::max();  // less its wait, and its time in both daemons
 
     Preserved::Pace preserved() const { return {id, hop.interface, static_cast<float>(capacity)}; }
   };

@@ -104,6 +104,7 @@ class Pacer : public testing::Test {
 };
 
 constexpr Flow kCall{20ms, 200};
+constexpr Wire kLosesAnswers{.loss = 0.2, .retries = 0};
 
 TEST_F(Pacer, ACallAndTheLinkOutlastAFlood) {
   connect({.loss = 0.25});
@@ -124,6 +125,35 @@ TEST_F(Pacer, ADaemonThatSendsLateDoesNotCutThePaceOfASoundLink) {
   offer(3s);
   EXPECT_EQ(net.counted("mesh.pace_cuts"), 0U);
   EXPECT_GT(used, 0.85);
+}
+
+TEST_F(Pacer, ANeighbourThatAnswersLateFromTheFirstEchoDoesNotCutThePace) {
+  connect({});
+  net.wire(1, 0) = kLosesAnswers;
+  flows = {flood(1200)};
+  for (int round = 0; round < 30; ++round) {
+    net.pause(1);
+    offer(100ms);
+    // So that every echo has waited.
+    net.pause(0);
+    net.run(80ms);
+    net.resume(1);
+    net.run(1ms);
+    net.resume(0);
+  }
+  EXPECT_EQ(net.counted("mesh.pace_cuts"), 0U);
+  EXPECT_EQ(net.host(0).outlets[1].dropped, 0U);
+}
+
+TEST_F(Pacer, AFullQueueOnTheWayBackDoesNotCutThePace) {
+  connect({});
+  flows = {flood(1200)};
+  offer(1s);
+  net.wire(1, 0) = kLosesAnswers;
+  net.wire(1, 0).delay = 100ms;
+  offer(5s);
+  EXPECT_EQ(net.counted("mesh.pace_cuts"), 0U);
+  EXPECT_EQ(net.host(0).outlets[1].dropped, 0U);
 }
 
 TEST_F(Pacer, TheMeterAgreesWithWhatAFloodMetAndForgetsItInTenSeconds) {
