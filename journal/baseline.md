@@ -40,10 +40,10 @@ promises at 600, and larger sizes were not run.
 With real processes, plain routes collapse at 240. The simulator does not, and the machine's load average was over 20,
 so that is taken as the machine's limit. The suspect is the kernel's one routing lock, with 12,000 routes in each of
 240 namespaces. The lab did not call the run void, since it does not count waits for that lock. Spread over six
-machines, plain routes [ran well at 240](../docs/comparison.md#figures), which bears that out.
+machines, plain routes [ran well at 240](peers-before-0.5.md#figures), which bears that out.
 
 ## Against 0.2.0
 
-The baseline, d04734c, defaults to plain routes and netlink. Its rows are in [the comparison](../docs/comparison.md#figures) at 60 routers. It ran
+The baseline, d04734c, defaults to plain routes and netlink. Its rows are in [the comparison](peers-before-0.5.md#figures) at 60 routers. It ran
 alternately with anchored mode, on one machine and under one lab. Anchored mode's p99 is 2.5 times shorter, its
 control share 3.2 times smaller, and its memory 1.9 times smaller.

@@ -2,7 +2,7 @@
 
 A comparison is worth nothing if the peers are set up badly, and the first one that was published had them so. It gave
 tidemesh a median gap 4.8 to 6.7 times shorter, and a p99 53 to 730 times shorter, at 15 to 60 routers.
-[The figures now](../docs/comparison.md) are much closer.
+[The figures after tuning](peers-before-0.5.md) are much closer.
 
 ## Ways in which the comparison was unfair
 
@@ -103,3 +103,38 @@ waiting for the kernel's routing lock looks, and other programs were using it, s
 
 On a quiet machine, babeld survived 30 routers with 0.06 and 4 in three runs of three. Hellos of 0.1 s were a little worse there (73 against 65 ms at the median). At 60 routers,
 0.1 s left about 90% of roams over 2 s in all three runs, two of them void. With **1 s** it was 2 to 3%, so that is the published setting.
+
+## Again for 0.5
+
+The seeds were 9501 to 9503, and tidemesh was 98c855ac. The peers kept the settings above. [batman-adv](batman-adv.md) ran beside c04f3e35.
+
+Fast babeld was lost twice to the routing lock, though this page warns of it:
+
+1. On a machine that also ran system tests, a probe spent up to 70% of its time waiting for the lock. At 15 routers babeld had 49 to 84% of roams
+   over 2 s, once in a run that was not void. tidemesh's figures did not move.
+2. On an idle machine with 32 cores, four to fourteen districts ran at once, to save time. BIRD and quiet babeld gave about their old figures. Fast babeld
+   had 60 to 96% of roams over 2 s in all 15 runs, at 15, 30 and 60 routers, and none was void. The probe waited 10 to 20% of the time. Those runs are left out.
+
+It then ran one district at a time, on the first machine. A run was kept if it was not void and the probe never waited over 100 ms. That rule was set after the
+first three runs. A kept run collapsed too, so either shorter waits are enough or the setting is unstable.
+
+| Workload | Routers | Seed | Longest wait, ms | p50, ms | p99, ms | Over 2 s, % | Kept |
+|---|---|---|---|---|---|---|---|
+| `ferry` | 15 | 9501 | 59 | 17 | 103 | 0.2 | yes |
+| `rush` | 15 | 9501 | 270 | 37 | never | 11 | no |
+| `ferry` | 30 | 9501 | 103 | never | never | 89 | no |
+| `ferry` | 15 | 9502 | 737 | 118 | never | 37 | no |
+| `rush` | 15 | 9501 | 92 | 32 | 3,513 | 2.5 | void |
+| `rush` | 15 | 9501 | 58 | 30 | 3,017 | 2.9 | yes |
+| `rush` | 15 | 9502 | 684 | 44 | 7,601 | 9.3 | no |
+| `rush` | 15 | 9502 | 52 | 39 | 1,284 | 1.3 | yes |
+| `ferry` | 15 | 9502 | 67 | 112 | never | 36 | yes |
+| `rush` | 15 | 9503 | 122 | 42 | 1,669 | 1.3 | no |
+| `rush` | 15 | 9503 | 816 | 57 | never | 9.8 | no |
+| `rush` | 15 | 9503 | 88 | 40 | 3,243 | 1.7 | yes |
+
+So `bench/compare ratios` flatters tidemesh at 30 routers. [Earlier](peers-before-0.5.md), fast babeld had 24 ms at p50 there, and 216 ms at p99.
+
+Beside 0.4.0, in the same turns, gaps, control traffic and CPU are level. A download's median stall is 63 to 68 ms against 191 to 222.
+**Memory is worse: 12.4 to 12.8 MB against 8.0 to 8.3.** Downloads are level at the median, but 0.5 had the slowest run (325 kbit/s, where 0.4.0 had 531),
+and the worst p99 stall (1.5 s against 0.85). At 60 routers, on the busy machine, its downloads ran at 649 to 798 kbit/s against 633 to 757, and its p99 stalls were no worse.
