@@ -46,6 +46,8 @@ enum class Topic : uint8_t {
   introduce,
   welcome,
   answering,
+  when_seen,
+  last_seen,
   recall = 56,
   unused,
   peers = 64,

@@ -41,6 +41,7 @@ Presence::Presence(Context& context, table::Table& table, const table::Readiness
       entitlement_(context, table, readiness, probes_, helpers_.on_barred),
       prefixes_(context, readiness, helpers_.server),
       clones_(context, mesh, helpers_.server, [this](Mac phone) { return may_be_here(phone); }),
+      datings_(context, table, mesh, stations_, [this](Station& station) { on_dated(station); }),
       roll_call_(context, mesh, helpers_.routes, probes_, [this](Station& station, Ipv4 address) {
         withdraw(address);
         probe(station, kAnswerWait);
@@ -335,7 +336,10 @@ Located Presence::locate(const Station& station, Ipv4 address) const {
   const Anchor anchor = table_.location(address).anchor;
   const Duration trip = mesh_.next_hop(anchor) ? mesh_.timeout(anchor, 0) : 0s;
   const Duration error = kClockSkew + std::min(trip, kLongestClockLag);
-  return {.kind = Kind::elsewhere, .latest = table_.clock().time_of(best.version) + error};
+  const bool dated = lost != station.outbid.end() && lost->second.dates(table_.location(address)) &&
+                     lost->second.dating.version == best.version;
+  return {.kind = Kind::elsewhere,
+          .latest = table_.clock().time_of(dated ? lost->second.dating.seen : best.version) + error};
 }
 
 Verdict Presence::seek(Station& station, Ipv4 address) {
@@ -387,7 +391,7 @@ Duration Presence::time_to_answer(const Station& station) const {
     });
   };
   const Whereabouts& where = station.where;
-  if (before_the_roam(where.last_seen())) return kShortWait;
+  if (before_the_roam(where.last_seen()) && !datings_.awaited(station)) return kShortWait;
   return before_the_roam(std::max(where.arrived, where.associated)) ? kLongWait : kAnswerWait;
 }
 
@@ -401,7 +405,8 @@ void Presence::ask(Station& station) {
   } else if (context_.now > station.asked_until + kStall) {
     station.asked_until = context_.now + kShortWait;
   }
-  if (context_.now < station.asked_until) return review_by(station, station.asked_until);
+  if (context_.now < station.asked_until)
+    return review_by(station, std::min(station.asked_until, datings_.ask(station)));
   if (where.listed) {
     if (const Time due = station.evictions.recall_due(); context_.now < due) {
       probes_.begin(station, due - context_.now);
@@ -412,6 +417,13 @@ void Presence::ask(Station& station) {
   station.asked_until = kNever;
   where.state = station.routed.empty() ? State::elsewhere : State::disconnected;
   if (!station.routed.empty()) probe(station, 3 * kAnswerWait);
+}
+
+void Presence::on_dated(Station& station) {
+  station.ask_date_at = Time::min();
+  if (station.asked_until != kNever && time_to_answer(station) == kShortWait)
+    station.asked_until = std::max(context_.now, station.where.displaced + kShortWait);
+  review(station);
 }
 
 exits::Arrival Presence::arrival_of(const Station& station, Ipv4 address) const {

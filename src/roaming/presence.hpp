@@ -2,6 +2,7 @@
 
 #include "exits/exits.hpp"
 #include "roaming/clones.hpp"
+#include "roaming/datings.hpp"
 #include "roaming/entitlement.hpp"
 #include "roaming/handover.hpp"
 #include "roaming/host_routes.hpp"
@@ -49,6 +50,7 @@ class Presence {
   bool names(table::PhoneTag tag, Mac phone, Ipv4 address) const;
   Clones& clones() { return clones_; }
   const Clones& clones() const { return clones_; }
+  Datings& datings() { return datings_; }
   size_t hosted() const { return guests_.size(); }
   bool hosts(Mac phone, Ipv4 address) const;
   // The phone is known to use an address that is routed to it, so a frame from another address is a stray.
@@ -80,6 +82,7 @@ class Presence {
   Verdict seek(Station& station, Ipv4 address);
   Duration time_to_answer(const Station& station) const;
   void ask(Station& station);
+  void on_dated(Station& station);
   exits::Arrival arrival_of(const Station& station, Ipv4 address) const;
   void announce(Station& station, Ipv4 address);
   void withdraw(Ipv4 address);
@@ -95,6 +98,7 @@ class Presence {
   Entitlement entitlement_;
   Prefixes prefixes_;
   Clones clones_;
+  Datings datings_;
   RollCall roll_call_;
   std::map<Mac, Station> stations_;  // at most kMaxStations
   std::map<Ipv4, Station*> guests_;  // by each address that is routed to them

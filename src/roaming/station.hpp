@@ -38,6 +38,9 @@ struct Station {
   std::optional<Ipv4> preserved;           // the routed address that the next daemon will know to be in use
   Timer review;
 
+  // Datings'.
+  Time ask_date_at = Time::min();
+
   // Entitlement's.
   Time suspect_since = kNever;  // it may be using a lease that it has lost
 

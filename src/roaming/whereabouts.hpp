@@ -13,6 +13,13 @@ inline constexpr Duration kAnswerWait = 700ms;
 // A merge is over within this time.
 inline constexpr Duration kMerge = 10s;
 
+// When the router of one location last saw its phone.
+struct Dating {
+  table::Stamp version = 0;
+  Anchor anchor = kSelf;
+  table::Stamp seen = 0;
+};
+
 // A location that beats one of this router's.
 struct Outbid {
   static constexpr Topic kTopic = Topic::outdated;
@@ -20,6 +27,11 @@ struct Outbid {
   table::Stamp version = 0;
   table::PhoneTag phone = table::kFirmHolder;
   bool last_run = false;  // it is this router's own, from before it started again
+  Dating dating{};
+
+  bool dates(const table::Location& location) const {
+    return location.known() && dating.version == location.version && dating.anchor == location.anchor;
+  }
   auto fields() { return std::tie(address, version, phone, last_run); }
 };
 
