@@ -101,8 +101,11 @@ bool Outlook::keeps(ExitId exit, bool v4) const {
 bool Outlook::divided() const { return binds(true) && (context_.now < merged_until_ || lacks_border()); }
 
 bool Outlook::lacks_border() const {
-  return !borders_.absent().empty() ||
-         std::ranges::any_of(known_, [](const auto& each) { return each.second.lost != kNever; });
+  const auto known_only_by_its_flows = [&](const auto& each) {
+    return each.second.lost != kNever && context_.may_be_border(each.first) &&
+           !borders_.hours_lost().contains(each.first);
+  };
+  return !borders_.absent().empty() || std::ranges::any_of(known_, known_only_by_its_flows);
 }
 
 Time Outlook::settles_at() const {

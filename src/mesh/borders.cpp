@@ -42,6 +42,13 @@ std::vector<Borders::Entry> Borders::list(Duration lost_for_at_most) const {
   return entries;
 }
 
+// A border that is starting has no standing yet, but its last is still listed.
+bool Borders::runs_without_uplink(ExitId exit) const {
+  return find(exit) == nullptr && std::ranges::any_of(mesh_.known(), [&](RouterId id) {
+           return id.hardware() == exit && (id == context_.id || mesh_.next_hop(mesh_.find(id).value()));
+         });
+}
+
 std::optional<ExitId> Borders::choose(bool v4) const {
   const auto rank = [&](const Entry& entry) {
     return std::pair(entry.rank(v4), -int64_t{mesh_.metric(entry.anchor.value())});
@@ -77,7 +84,7 @@ void Borders::poll() {
   std::vector<ExitId> absent;
   std::map<ExitId, std::chrono::hours> hours_lost;
   for (const Entry& entry : list(Standings::kKeptOutOfReach)) {
-    if (!entry.anchor) absent.push_back(entry.exit);
+    if (!entry.anchor && !runs_without_uplink(entry.exit)) absent.push_back(entry.exit);
     hours_lost[entry.exit] = entry.lost_for;
   }
   std::vector<Entry> entries = list(kListedOutOfReach);

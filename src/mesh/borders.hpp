@@ -33,7 +33,8 @@ class Borders {
   // In order of id, with those that have been out of reach for under ten minutes.
   const std::vector<Entry>& all() const { return entries_; }
   const Entry* find(ExitId exit) const;
-  // All that are out of reach, and that any router here has reached in the last day.
+  // All that are out of reach, and that any router here has reached in the last day. One that the operator
+  // has struck off is not among them, nor one that has come back as an ordinary router.
   const std::vector<ExitId>& absent() const { return absent_; }
   // Those and the rest, for the disk.
   const std::map<ExitId, std::chrono::hours>& hours_lost() const { return hours_lost_; }
@@ -48,6 +49,7 @@ class Borders {
 
  private:
   std::vector<Entry> list(Duration lost_for_at_most) const;
+  bool runs_without_uplink(ExitId exit) const;
   std::optional<ExitId> choose(bool v4) const;
   void correct_distances(bool v4);
 

@@ -1,3 +1,4 @@
+#include "exits/outlook.hpp"
 #include "unit/admin/town.hpp"
 
 namespace tidemesh::test {
@@ -85,6 +86,26 @@ TEST_F(ListOfBorders, ADeadBorderIsListedForTenMinutesHoweverOftenOthersRestart)
   }
   net_.run(5s);
   for (size_t i = 1; i < net_.size(); ++i) EXPECT_EQ(net_[i].borders.all().size(), 1) << i;
+}
+
+TEST_F(ListOfBorders, OneThatIsStruckOffOrReturnsWithNoUplinkNoLongerDividesTheDistrict) {
+  net_[5].context.settings.translates = true;
+  say(5, working);
+  exits::Outlook outlook(net_[3].context, net_[3].borders);
+  const auto divided_after = [&](Duration time) {
+    net_.run(time);
+    outlook.update();
+    return outlook.divided();
+  };
+  EXPECT_FALSE(divided_after(1s));
+  net_.kill(0);
+  EXPECT_TRUE(divided_after(11min));
+  net_.start(0);
+  EXPECT_FALSE(divided_after(10s));
+  net_.kill(11);
+  EXPECT_TRUE(divided_after(20s));
+  net_[3].context.listed_borders = {hardware_of(5)};
+  EXPECT_FALSE(divided_after(2s));
 }
 
 TEST_F(ListOfBorders, BothSidesKnowEveryBorderAfterASplitOfAnyLength) {
