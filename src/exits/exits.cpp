@@ -28,6 +28,9 @@ constexpr Duration kLongestCatchUp = 10s;
 // A server repeats its answer just as the phone repeats its SYN, which must therefore take the same exit.
 constexpr Duration kHandshake = 5s;
 constexpr Duration kListenEvery = 100ms;
+// A phone is owed nothing at a router where it stays for less.
+constexpr Duration kShortestVisit = 2s;
+constexpr Duration kCallOutEvery = 1s;
 constexpr Duration kOneTry = 150ms;
 // A flow that is bound as idle for so long leaves its set.
 constexpr Duration kLapsed = 24h;
@@ -45,9 +48,6 @@ bool is_lone(uint32_t fingerprint, const Unsure::Record& record) {
   return !Flow{fingerprint}.tcp() && record.last == record.first;
 }
 
-// A flow that has paused here may have been beyond a split, where its exit is, and so must wait afresh.
-bool may_have_worked_elsewhere(const Flow& flow) { return flow.idle > (flow.tcp() ? 8s : 2s); }
-
 // The far end knows a connection by the exit that it has used last.
 bool outdates(const Flow& news, const Flow& known) {
   return news.exit &&
@@ -56,10 +56,11 @@ bool outdates(const Flow& news, const Flow& known) {
 
 }  // namespace
 
-Exits::Exits(Context& context, mesh::Mesh& mesh, mesh::Borders& borders, Ipv4 outbound)
+Exits::Exits(Context& context, mesh::Mesh& mesh, mesh::Borders& borders, Ipv4 outbound, Probe probe)
     : context_(context),
       mesh_(mesh),
       forwarding_(context.host.forwarding()),
+      probe_(std::move(probe)),
       outlook_(context, borders),
       canvass_(context, mesh, borders, std::bind_front(&Exits::on_let_out, this)),
       herald_(context, mesh, [this](const Orphans& orphans) { on_message(context_.id, orphans); }),
@@ -100,7 +101,7 @@ void Exits::on_arrived(const Arrival& arrival) {
   const bool was_silent = std::ranges::all_of(flows, [](const Flow& flow) { return flow.idle > 2s; });
   for (const Flow& flow : flows) {
     note_exit(flow);
-    if ((outlook_.wraps() || outlook_.stranded()) && was_silent && may_have_worked_elsewhere(flow))
+    if ((outlook_.wraps() || outlook_.stranded()) && was_silent && may_have_worked_elsewhere(guest, flow))
       guest.waits.resume(flow.fingerprint, context_.now);
   }
   if (!stayed || guest.heir) {
@@ -108,6 +109,11 @@ void Exits::on_arrived(const Arrival& arrival) {
     guest.complete = guest.vouched = guest.newcomer = arrival.from == Arrival::From::nowhere;
     guest.old_version = arrival.old_version;
     guest.heir.reset();
+  }
+  const bool has_stock_uplink = !outlook_.borders().best(true) && outlook_.borders().has_default_route();
+  if (arrival.stranger && outlook_.binds(true) && !has_stock_uplink) {
+    guest.strange_until = context_.now + Waits::kPatience;
+    if (outlook_.hear_of(std::nullopt)) sweep();
   }
   if (guest.vouched) canvass_.forget(address);
   // At the end of a restart, the kernel must not go by what was known before these flows.
@@ -148,6 +154,23 @@ void Exits::note_exit(const Flow& flow) {
 // A phone that was given up, and that no router here has had since, may have been in reach of its exits.
 void Exits::allow_for_absence(Guest& guest) {
   if (!guest.heir && guest.seems_away && guest.left != kNever) guest.waits = {};
+}
+
+// A flow that has paused here may have been beyond a split, where its exit is, and so must wait afresh.
+bool Exits::may_have_worked_elsewhere(const Guest& guest, const Flow& flow) const {
+  if (flow.exit && !outlook_.divided()) return false;
+  return flow.idle > kShortestVisit && guest.answered < context_.now - kShortestVisit;
+}
+
+// TCP's repeats are too far apart to show that its phone is still here.
+void Exits::call_out(Guest& guest) {
+  if (!guest.waits.any() || guest.left != kNever || guest.phone == Mac{}) return;
+  const std::vector<Flow> flows = forwarding_.flows(FlowSide::hosted, guest.address);
+  if (std::ranges::any_of(flows, [&](const Flow& flow) {
+        return flow.tcp() && flow.state != State::ended && guest.waits.has(flow.fingerprint);
+      }))
+    probe_(guest.phone, guest.address);
+  context_.after(guest.calling_out, kCallOutEvery, [this, &guest] { call_out(guest); });
 }
 
 // A pause for which the phone was away tells nothing of its flows.
@@ -207,8 +230,9 @@ void Exits::hand(const Guest& guest, RouterId to) {
   const bool all = guest.complete && guest.heir && guest.heir->router == to;
   HandFlows handed{guest.address, all ? guest.heir->version : 0};
   for (const Flow& flow : forwarding_.flows(FlowSide::hosted, guest.address))
-    handed.flows.push_back(told(
-        flow, may_have_worked_elsewhere(flow) ? 0s : guest.waits.waited(flow.fingerprint, context_.now)));
+    handed.flows.push_back(told(flow, may_have_worked_elsewhere(guest, flow)
+                                          ? 0s
+                                          : guest.waits.waited(flow.fingerprint, context_.now)));
   mesh_.send_routed(to, encode(handed));
 }
 
@@ -229,6 +253,8 @@ void Exits::on_message(RouterId /*from*/, const HandFlows& handed) {
       return flow.idle < context_.now - guest.arrived + 2s || find(handed.flows, flow.fingerprint) != nullptr;
     });
     for (Flow& flow : ended) flow.idle = kLapsed;
+    // The old router knows how the phone spent its absence.
+    for (const ToldFlow& flow : handed.flows) guest.waits.forget(flow.fingerprint);
     if (!ended.empty()) forwarding_.bind_flows(guest.address, ended, false);
   }
   review(guest, heard(handed.flows));
@@ -327,6 +353,7 @@ void Exits::review(Guest& guest, std::vector<ToldFlow> news) {
   std::erase_if(changed, [&](const Flow& flow) { return std::ranges::count(before, flow) > 0; });
   forwarding_.bind_flows(guest.address, changed, complete);
   release_unsure(guest, known, flows);
+  if (guest.calling_out.due() == kNever) call_out(guest);
   guest.review_due = due;
   if (due == kNever || !hosted) return guest.review.cancel();
   guest.review.set(context_.timers, due, [this, &guest] { review(guest); });
@@ -388,8 +415,12 @@ Time Exits::borders_needed_at(const Guest& guest, bool old_router_may_answer) co
   return needed;
 }
 
+bool Exits::may_lack_border(const Guest& guest) const {
+  return outlook_.divided() || context_.now < guest.strange_until;
+}
+
 bool Exits::may_have_unknown_flows(const Guest& guest) const {
-  return outlook_.divided() || !(guest.vouched || canvass_.all_answered(guest.address));
+  return may_lack_border(guest) || !(guest.vouched || canvass_.all_answered(guest.address));
 }
 
 Time Exits::wary_until(const Guest& guest) const {
@@ -406,7 +437,7 @@ bool Exits::is_undecided(const Guest& guest, const std::vector<Flow>& flows) con
 // An overflow does not say which flows are in it, so it takes one that waits only once every border has
 // disowned it.
 void Exits::place_in_overflow(const Guest& guest, std::vector<Flow>& flows) const {
-  if (outlook_.divided() || !canvass_.all_answered(guest.address)) return;
+  if (may_lack_border(guest) || !canvass_.all_answered(guest.address)) return;
   for (Flow& flow : flows) {
     const Flow* overflow = unplaced(flow) ? find(flows, flow.kind()) : nullptr;
     if (overflow != nullptr) flow.exit = overflow->exit;
@@ -432,7 +463,7 @@ Time Exits::place_unsure(Guest& guest, std::vector<Flow>& flows) {
     const bool lone = is_lone(fingerprint, record);
     if (binds && (flow.tcp() || (like_a_call && may_have_unknown_flows(guest)))) {
       if (!lone) canvass_.open(guest.address);
-      if (outlook_.divided() || !canvass_.all_answered(guest.address)) flow.state = State::waiting;
+      if (may_lack_border(guest) || !canvass_.all_answered(guest.address)) flow.state = State::waiting;
     }
     if (flow.state == State::waiting && !lone && now < canvass_.done_at(guest.address)) {
       due = std::min(due, canvass_.done_at(guest.address));

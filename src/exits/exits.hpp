@@ -22,6 +22,7 @@ struct Arrival {
   std::optional<RouterId> old_router;
   uint32_t old_version = 0;  // of the location that this router's will replace
   bool after_rival = false;  // that location is another phone's
+  bool stranger = false;     // this fragment knows neither its lease nor where it has been
 };
 
 // Keeps the sets of flows of the phones at this router right (docs/exits.md). The kernel adds new flows by
@@ -29,11 +30,14 @@ struct Arrival {
 class Exits {
  public:
   using Message = std::variant<HandFlows, WantFlows, Orphans>;
+  using Probe = std::function<void(Mac phone, Ipv4 address)>;
 
   // The router's own flows come from `outbound`.
-  Exits(Context& context, mesh::Mesh& mesh, mesh::Borders& borders, Ipv4 outbound);
+  Exits(Context& context, mesh::Mesh& mesh, mesh::Borders& borders, Ipv4 outbound, Probe probe);
 
   void on_arrived(const Arrival& arrival);
+  // To a probe.
+  void on_answered(Ipv4 address) { guests_.at(address).answered = context_.now; }
   // The access point has let the phone go, but it is still delivered to.
   void on_disconnected(Ipv4 address);
   void on_withdrawn(Ipv4 address);
@@ -66,6 +70,8 @@ class Exits {
     Ipv4 address;
     Mac phone;
     Time arrived;
+    Time answered = Time::min();
+    Time strange_until = Time::min();  // it may have flows by a border that nobody here has heard of
     Time left = kNever;
     std::optional<RouterId> old_router;
     Time sought;             // when the search for its flows began
@@ -82,6 +88,7 @@ class Exits {
     std::vector<ToldFlow> stale;   // from borders, until it is known that no other has seen them since
     std::vector<uint32_t> strays;  // flows that left by the default route, while the borders are asked
     Waits waits;
+    Timer calling_out;
     Timer review;
     Time review_due = kNever;
   };
@@ -90,6 +97,8 @@ class Exits {
   void on_let_out(ExitId border, const LetOut::Phone& phone);
   void note_exit(const Flow& flow);
   static void allow_for_absence(Guest& guest);
+  bool may_have_worked_elsewhere(const Guest& guest, const Flow& flow) const;
+  void call_out(Guest& guest);
   void seek_afresh(Guest& guest, std::optional<RouterId> old_router);
   void listen_afresh(Guest& guest);
   void allow_for_stall(Guest& guest);
@@ -108,6 +117,7 @@ class Exits {
   void place_in_overflow(const Guest& guest, std::vector<Flow>& flows) const;
   Time borders_needed_at(const Guest& guest, bool old_router_may_answer) const;
   bool is_undecided(const Guest& guest, const std::vector<Flow>& flows) const;
+  bool may_lack_border(const Guest& guest) const;
   bool may_have_unknown_flows(const Guest& guest) const;
   // Until then, a stream of datagrams may be a call from beyond a split.
   Time wary_until(const Guest& guest) const;
@@ -115,6 +125,7 @@ class Exits {
   Context& context_;
   mesh::Mesh& mesh_;
   Forwarding& forwarding_;
+  Probe probe_;
   Outlook outlook_;
   Canvass canvass_;
   Herald herald_;

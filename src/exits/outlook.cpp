@@ -56,15 +56,15 @@ ExitChoice Outlook::choice() const {
   // In a split nearly every guess is wrong, and they would fill the few links that are left.
   ExitChoice choice{{borders_.best(false), borders_.best(true)}, wraps_, divided()};
   const auto last = last_best_ ? known_.find(*last_best_) : known_.end();
-  if (choice.best[1] || known_.size() < 2 || last == known_.end() || last->second.lost == kNever)
-    return choice;
-  if (context_.now < last->second.lost + kRestartTime) {
+  const bool last_is_lost = last != known_.end() && last->second.lost != kNever;
+  if (choice.best[1] || (last_best_ ? known_.size() : borders_.absent().size()) < 2) return choice;
+  if (last_is_lost && context_.now < last->second.lost + kRestartTime) {
     // A restart can hide every border while kernels still forward.
     choice.best[1] = last_best_;
   } else if (routed_since_ > context_.now - kSettleTime) {
     // At a merge the default route swings from border to border. One that lasts with none in reach leads
     // through a stock Babel router.
-    choice.last = last_best_;
+    choice.last = last_best_ ? last_best_ : borders_.absent().front();
   }
   return choice;
 }

@@ -12,6 +12,9 @@ class Waits {
 
   Duration waited(uint32_t fingerprint, Time now) const;
   void resume(uint32_t fingerprint, Time since);
+  void forget(uint32_t fingerprint) { since_.erase(fingerprint); }
+  bool has(uint32_t fingerprint) const { return since_.contains(fingerprint); }
+  bool any() const { return !since_.empty(); }
   // Gives each of the phone's flows the state that is due, and says when the next will change by itself.
   Time judge(std::span<Flow> flows, const Outlook& outlook, Time now);
 

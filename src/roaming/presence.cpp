@@ -121,6 +121,9 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
   // A probe may be answered over both protocols.
   if (how == Sighting::answer && (medium == Medium::ipv6) == station.use.ipv6_only())
     clones_.on_answer(phone);
+  if (how == Sighting::answer) {
+    for (const Ipv4 routed : station.routed) helpers_.exits.on_answered(routed);
+  }
   if (how == Sighting::arrival) {
     where.arrived = arrived;
     for (const Ipv4 routed : station.routed)
@@ -433,7 +436,9 @@ exits::Arrival Presence::arrival_of(const Station& station, Ipv4 address) const 
   const bool seen_elsewhere = before.known() && !before.retired && before.anchor != kSelf;
   if (station.newcomer && !seen_elsewhere && !station.use.standing(address).unclaimed())
     return {address, station.phone, From::nowhere};
-  if (!before.known()) return {address, station.phone, From::elsewhere};
+  if (!before.known())
+    return {
+        .address = address, .phone = station.phone, .stranger = station.use.standing(address).unclaimed()};
   if (before.anchor == kSelf && !station.outbid.contains(address))
     return {address, station.phone, From::here};
   const Outbid best = best_location(station, address);

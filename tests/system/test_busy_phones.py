@@ -1,9 +1,12 @@
 """A phone that browses has many connections, and some are always being opened. None may lose its exit."""
 
 import contextlib
+import select
 import socket
 import struct
 import time
+
+import pytest
 
 from rig import Network, wait_for
 from rig.border import SERVER
@@ -69,3 +72,18 @@ def test_a_syn_that_is_repeated_after_its_router_has_died_takes_the_same_exit(ne
         phone.roam(district.lamps[1])
         call.wait_for_progress("the roam")
         assert exit_of_syn() == first
+
+
+@pytest.mark.long
+def test_a_walkers_connection_is_ended_when_its_provider_stays_dead(net: Network) -> None:
+    district = Providers(net)
+    phone = district.start()
+    near, far = connect(district.server, SERVER, phone)
+    with near, far:
+        district.set_provider(district.borders[0], up=False)
+        for step in range(1, 5):
+            if select.select([near], [], [], 12)[0]:
+                break
+            phone.roam(district.lamps[step % 3])
+        with pytest.raises(ConnectionResetError):
+            near.recv(1)
