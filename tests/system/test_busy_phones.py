@@ -85,5 +85,6 @@ def test_a_walkers_connection_is_ended_when_its_provider_stays_dead(net: Network
             if select.select([near], [], [], 12)[0]:
                 break
             phone.roam(district.lamps[step % 3])
+        near.send(b"still there?")
         with pytest.raises(ConnectionResetError):
             near.recv(1)

@@ -89,9 +89,9 @@ TEST_F(ListOfBorders, ADeadBorderIsListedForTenMinutesHoweverOftenOthersRestart)
 }
 
 TEST_F(ListOfBorders, OneThatIsStruckOffOrReturnsWithNoUplinkNoLongerDividesTheDistrict) {
-  net_[5].context.settings.translates = true;
+  net_.context(5).settings.translates = true;
   say(5, working);
-  exits::Outlook outlook(net_[3].context, net_[3].borders);
+  exits::Outlook outlook(net_.context(3), net_[3].borders);
   const auto divided_after = [&](Duration time) {
     net_.run(time);
     outlook.update();
@@ -104,7 +104,7 @@ TEST_F(ListOfBorders, OneThatIsStruckOffOrReturnsWithNoUplinkNoLongerDividesTheD
   EXPECT_FALSE(divided_after(10s));
   net_.kill(11);
   EXPECT_TRUE(divided_after(20s));
-  net_[3].context.listed_borders = {hardware_of(5)};
+  net_.context(3).listed_borders = {hardware_of(5)};
   EXPECT_FALSE(divided_after(2s));
 }
 
