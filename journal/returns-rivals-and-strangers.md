@@ -63,6 +63,8 @@ These stay, since each looks like a history in which the opposite is right:
 | A call returns to a side that knows its phone and only one border | A phone that never left checks its gateway, and begins a stream |
 | A waiting phone is off the air for some seconds in a split, and its flow is ended late | It spent them in reach of its border |
 
+The explorer's rate did not fall. With these rules, 13 of another 3,000 seeds broke `connection_kept`: seven resets and six late endings. Ten of them failed before too. Most were not traced.
+
 ## A border that is gone
 
 Removal looks like a split, so only the operator or the border can tell. A border that is struck off the signed list no longer divides the district, nor does one whose router has run on for ten minutes with no uplink.

@@ -159,6 +159,7 @@ void Exits::allow_for_absence(Guest& guest) {
 // A flow that has paused here may have been beyond a split, where its exit is, and so must wait afresh.
 bool Exits::may_have_worked_elsewhere(const Guest& guest, const Flow& flow) const {
   if (flow.exit && !outlook_.divided()) return false;
+  if (flow.tcp() && flow.state == State::ended) return flow.idle > 8s;  // its phone is no longer probed
   return flow.idle > kShortestVisit && guest.answered < context_.now - kShortestVisit;
 }
 
