@@ -52,7 +52,7 @@ void declare(CLI::App& command, RunCommand& run) {
 
 // The kernel would otherwise kill the run, minutes in and with no word. Every router holds every lease.
 void check_memory(const Scenario& scenario) {
-  constexpr double kLeastBytesPerLease = 40;
+  constexpr double kLeastBytesPerLease = 30;
   const double needed = kLeastBytesPerLease * scenario.routers.size() * scenario.phones.size();
   const double present = 1.0 * sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   if (needed <= present) return;

@@ -36,7 +36,14 @@ Kernel::Kernel(RouterIndex index, const Pool& pool, bool uplink, TableWatch& wat
       watch_(watch),
       tracer_(tracer),
       now_(now),
-      hosts_(pool.size(), kUntouched) {}
+      hosts_(pool.size() + (watch.sample() == 1 ? 0 : pool.size() / watch.sample() + 1), kUntouched) {}
+
+// The watch reads all of its sample whenever an anchor's route changes, so those lie together, at the end.
+size_t Kernel::place_of(Ipv4 address) const {
+  const uint32_t index = pool_.index(address);
+  assert(index < pool_.size());
+  return watch_.covers(address) ? hosts_.size() - 1 - index / watch_.sample() : index;
+}
 
 void Kernel::deliver_host(Ipv4 address, Mac phone) {
   set_host(address, kDelivered);
@@ -52,7 +59,7 @@ void Kernel::drop_host(Ipv4 address) { set_host(address, kDropped); }
 
 void Kernel::set_host(Ipv4 address, uint16_t route) {
   // Most routes are written without reading the last, which would wait for memory.
-  uint16_t& host = hosts_.at(pool_.index(address));
+  uint16_t& host = hosts_.at(place_of(address));
   if (phones_.erase(address.value) != 0) preserved_.in_use.erase(address);
   if (watch_.covers(address)) {
     if (host == kUntouched) watched_.push_back(address);
@@ -242,7 +249,7 @@ void Kernel::flush() {
 
 std::optional<Anchor> Kernel::anchor_of(Ipv4 address) const {
   if (old_) return old_->anchor_of(address);
-  const uint16_t route = hosts_[pool_.index(address)];
+  const uint16_t route = hosts_[place_of(address)];
   return route < kMaxAnchors ? std::optional(route) : std::nullopt;
 }
 
@@ -262,7 +269,7 @@ std::optional<Kernel::Exit> Kernel::look_up(const Packet& packet) const {
   if (old_) return old_->look_up(packet);
   const auto address = in_pool(packet.v6, packet.destination, packet.destination6);
   if (!address) return look_up_outside(packet);
-  const uint16_t route = hosts_[pool_.index(*address)];
+  const uint16_t route = hosts_[place_of(*address)];
   if (route == kDelivered) return Exit{Port::access, phones_.at(address->value)};
   if (route < kMaxAnchors) return look_up_anchor(route);
   return look_up_prefix(packet, packet.v6 ? 64 : pool_.ipv4.length);

@@ -111,6 +111,7 @@ class Kernel : public bpf::FlowStore {
 
   std::optional<Exit> look_up_outside(const Packet& packet) const;
   std::optional<Exit> look_up_anchor(Anchor anchor) const;
+  size_t place_of(Ipv4 address) const;  // in `hosts_`
   bool traces(Anchor anchor) const;
   void set_host(Ipv4 address, uint16_t route);
   void on_prefix_changed(const Prefix& prefix, std::string_view change);

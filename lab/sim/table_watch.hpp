@@ -16,6 +16,7 @@ class TableWatch {
  public:
   explicit TableWatch(uint32_t sample) : sample_(sample) {}
 
+  uint32_t sample() const { return sample_; }
   bool covers(Ipv4 address) const;
   void suspect(RouterIndex router, Ipv4 address) { addresses_.emplace_back(router, address); }
   void suspect(RouterIndex router, Anchor anchor) { anchors_.emplace_back(router, anchor); }

@@ -4,7 +4,7 @@ namespace tidemesh::table {
 namespace {
 
 // Every record changes a chain, but only the phones that are here are looked for, so chains may be long.
-constexpr uint32_t kAddressesPerChain = 8;
+constexpr uint32_t kAddressesPerChain = 16;
 
 uint64_t milliseconds(Time time) { return time.time_since_epoch() / 1ms; }
 constexpr uint32_t kMillisecondsPerTick = Ticks(1) / 1ms;

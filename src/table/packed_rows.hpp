@@ -146,7 +146,7 @@ class PackedRows {
       const auto old = allocate(layout(), rows);
       std::copy_n(&old[sizeof(Layout)], size * stride, row(0));
     }
-    // The narrowest for these rows and one more, with each field's spare range shared between its two ends.
+    // The narrowest for these rows and one more.
     Layout layout_with(const Fields& added) const {
       std::array<int32_t, kFields> least{};
       std::array<int32_t, kFields> most{};
@@ -161,7 +161,11 @@ class PackedRows {
       for (size_t i = 0; i < kFields; ++i) {
         const uint32_t range = int64_t{most[i]} - least[i];
         layout.widths[i] = std::bit_width(range);
-        layout.bases[i] = added[i] + least[i] - ((uint64_t{1} << layout.widths[i]) - 1 - range) / 2;
+        const uint32_t lowest = added[i] + least[i];
+        const uint32_t mask = (uint64_t{1} << layout.widths[i]) - 1;
+        const uint32_t spare = mask - range;
+        // A round base suits a field of random bits for good. Failing that, each end gets half of the spare.
+        layout.bases[i] = lowest - ((lowest & mask) <= spare ? lowest & mask : spare / 2);
       }
       return layout;
     }
