@@ -15,4 +15,4 @@ def test_a_scenario_too_large_for_memory_is_refused_at_once(tmp_path: Path) -> N
     # The limit keeps a lab that does not refuse from taking the machine with it.
     done = subprocess.run(["prlimit", f"--as={4 << 30}", BUILD / "tidemesh-lab", "run", tmp_path / "huge.jsonl",
                            "--engine", "sim"], capture_output=True, text=True)
-    assert done.returncode == 2 and "need at least 640 GB of memory" in done.stderr
+    assert done.returncode == 2 and "need at least 480 GB of memory" in done.stderr
