@@ -233,7 +233,7 @@ def test_a_router_that_missed_an_update_gets_it_though_a_later_one_stopped(net: 
     with supervised(routers):
         first.run(CTL, "update", desk.sign("good", trial_s=3))
         wait_for_steps(other, "good", installed=2, unheard=1)
-        wait_for("the last wave", lambda: progress(other).get("wave") == 3)
+        wait_for("the last wave", lambda: ("wave", 3) in progress(other).items())
         first.run(CTL, "update", desk.sign("bad", "lease_s = -1"))
         wait_for_steps(other, "bad", went_back=1, waiting=1, unheard=1)
         start_as_it_is(off)
