@@ -184,6 +184,7 @@ void Machine::stop() {
   disk_.interrupt();
   paused_ = false;
   backlog_.clear();
+  unread_guesses_ = 0;
   put_off_.clear();
   outbox_.clear();
   processor_.interrupt();
@@ -287,15 +288,23 @@ void Machine::take_from_phone(Ipv4 sender, const Packet& packet, Bytes frame) {
     forward(Port::access, parse_packet(out).value(), out);
   }
   if (course.action != bpf::Course::guess || !daemon_ || kernel_.restarting()) return;
-  if (queued_.at(kGuesses)++ >= kSocketQueue) return;
+  if (unread_guesses_ == kSocketQueue) {
+    guesses_lost_ = true;
+    return;
+  }
+  ++unread_guesses_;
   // The daemon hears in a turn of its own, since the packet may be one that it is sending again.
-  backlog_.emplace_back(
-      [=, this, fingerprint = fingerprint_of(packet), copy = Buffer(frame.begin(), frame.end())] {
-        processor_.spend(now_, cost::kInput);
-        daemon_->on_unsure_packet(daemon_clock(), {sender, fingerprint, bpf::exit_of(course.exit), copy});
-      });
+  backlog_.emplace_back([=, this, arrived = clock(), fingerprint = fingerprint_of(packet),
+                         copy = Buffer(frame.begin(), frame.end())] {
+    processor_.spend(now_, cost::kInput);
+    --unread_guesses_;
+    daemon_->on_unsure_packet(daemon_clock(),
+                              {sender, fingerprint, bpf::exit_of(course.exit), copy, arrived});
+  });
   arm();
 }
+
+UnsureBacklog Machine::unsure_backlog() { return {unread_guesses_ > 0, std::exchange(guesses_lost_, false)}; }
 
 void Machine::send_again(Bytes packet) {
   processor_.spend(now_, cost::kFrameSent);

@@ -38,7 +38,6 @@ class Machine : Host {
 
  private:
   using Input = std::function<void()>;
-  static constexpr size_t kGuesses = 2;
 
   Forwarding& forwarding() override { return kernel_; }
   void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) override;
@@ -47,6 +46,7 @@ class Machine : Host {
   size_t replay(const Departure& departure, const NextHop& via) override;
   void expect_replay(Ipv4 address) override;
   void send_again(Bytes packet) override;
+  UnsureBacklog unsure_backlog() override;
   void save(Bytes bytes, bool replace) override;
   void report(const Event& event) override;
 
@@ -101,10 +101,12 @@ class Machine : Host {
   Upstreams upstream_ = Upstream::working;
   Time upstream_known_at_ = kNever;  // when the daemon's checks will have found it out
   bool paused_ = false;
-  bool phones_last_ = false;                           // in this pause
-  std::vector<Input> backlog_;                         // of a daemon that is paused or busy
-  std::vector<Input> put_off_;                         // phones' frames, which join its end at the resume
-  std::array<size_t, 3> queued_{};                     // frames in it, by Port or kGuesses
+  bool phones_last_ = false;        // in this pause
+  std::vector<Input> backlog_;      // of a daemon that is paused or busy
+  std::vector<Input> put_off_;      // phones' frames, which join its end at the resume
+  std::array<size_t, 2> queued_{};  // frames in it, by Port
+  size_t unread_guesses_ = 0;
+  bool guesses_lost_ = false;
   std::vector<std::pair<Time, Buffer>> routine_;       // unread multicasts, with their times of arrival
   std::deque<std::tuple<Time, Port, Buffer>> outbox_;  // frames that a slow daemon has yet to get to
   Time exit_at_ = kNever;                              // in a restart

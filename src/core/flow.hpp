@@ -62,6 +62,13 @@ struct UnsurePacket {
   uint32_t fingerprint = 0;
   std::optional<ExitId> guess;  // where it has been sent
   Bytes bytes;                  // in the shell's own form, for Host::send_again
+  Time arrived;                 // in the kernel
+};
+
+// The UnsurePackets that the core has not been given.
+struct UnsureBacklog {
+  bool waiting = false;
+  bool lost = false;  // for lack of room, since it last asked
 };
 
 }  // namespace tidemesh

@@ -162,6 +162,7 @@ class Host {
   virtual void expect_replay(Ipv4 /*address*/) {}
   // Forwards an UnsurePacket as if its phone had just sent it.
   virtual void send_again(Bytes /*packet*/) {}
+  virtual UnsureBacklog unsure_backlog() { return {}; }
 
   // Appends to the store's one file, or atomically replaces it, and syncs. The shell answers with
   // Router::on_saved, and is asked for no other write before then.

@@ -36,6 +36,7 @@ class Daemon final : Host, os::Interfaces::Listener {
   }
   void expect_replay(Ipv4 address) override { replayer_.expect(address); }
   void send_again(Bytes packet) override { guesses_.send_again(packet); }
+  UnsureBacklog unsure_backlog() override { return guesses_.backlog(); }
   void save(Bytes bytes, bool replace) override { store_.save(bytes, replace); }
   void report(const Event& event) override;
   uint8_t title_to_id() const override { return id_outdated() ? 0 : identity_.title(); }

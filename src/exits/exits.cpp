@@ -31,6 +31,7 @@ constexpr Duration kListenEvery = 100ms;
 // A phone is owed nothing at a router where it stays for less.
 constexpr Duration kShortestVisit = 2s;
 constexpr Duration kCallOutEvery = 1s;
+constexpr Duration kNextTurn = 1ms;
 constexpr Duration kOneTry = 150ms;
 // A flow that is bound as idle for so long leaves its set.
 constexpr Duration kLapsed = 24h;
@@ -177,13 +178,22 @@ void Exits::call_out(Guest& guest) {
 // A pause for which the phone was away tells nothing of its flows.
 void Exits::listen_afresh(Guest& guest) {
   guest.arrived = context_.now;
+  guest.heard = false;
   unsure_.forget_pauses(guest.address);
 }
 
-// Nor does one for which this daemon did not run.
+// Nor does one for which this daemon did not run, unless the kernel kept all that the phone sent.
 void Exits::allow_for_stall(Guest& guest) {
   const bool listening = guest.review_due <= guest.arrived + kCallResumes + kCallProven;
-  if (listening && context_.now > guest.review_due + kListenEvery) listen_afresh(guest);
+  if (!listening || context_.now <= guest.review_due + kListenEvery) return;
+  look_at_backlog();
+  if (!guest.heard || loss_found_ >= guest.review_due) listen_afresh(guest);
+}
+
+void Exits::look_at_backlog() {
+  const UnsureBacklog backlog = context_.host.unsure_backlog();
+  if (!backlog.waiting) heard_until_ = context_.now;
+  if (backlog.lost) loss_found_ = context_.now;
 }
 
 void Exits::on_withdrawn(Ipv4 address) {
@@ -291,17 +301,20 @@ void Exits::on_let_out(ExitId border, const LetOut::Phone& phone) {
     review(guest, std::move(news));
 }
 
-void Exits::on_unsure(const UnsurePacket& packet) {
+void Exits::on_unsure(UnsurePacket packet) {
+  heard_until_ = std::max(heard_until_, packet.arrived);
   const auto found = guests_.find(packet.address);
   if (found == guests_.end() || found->second.left != kNever) return;
   context_.count("exits.guesses");
   Guest& guest = found->second;
+  if (packet.arrived >= guest.arrived && packet.arrived < guest.arrived + kCallResumes) guest.heard = true;
   allow_for_stall(guest);
-  const bool may_have_roamed = context_.now < behind_until_ && guest.sought < resumed_;
+  const bool may_have_roamed = guest.complete && context_.now < behind_until_ && guest.sought < resumed_;
   if (may_have_roamed) {
-    seek_afresh(guest, guest.complete ? std::nullopt : guest.old_router);
+    seek_afresh(guest, std::nullopt);
     listen_afresh(guest);
   }
+  packet.arrived = std::max(packet.arrived, guest.arrived);
   const bool is_back = std::exchange(guest.seems_away, false);
   if (unsure_.add(packet) || is_back || may_have_roamed) review(guest);
 }
@@ -324,6 +337,7 @@ void Exits::review(Guest& guest, std::vector<ToldFlow> news) {
   const bool hosted = guest.left == kNever;
   allow_for_stall(guest);
   Time due = hosted ? seek_flows(guest) : kNever;
+  if (heard_until_ < wary_until(guest) || !unsure_.of(guest.address).empty()) look_at_backlog();
 
   const std::vector<Flow> before = forwarding_.flows(FlowSide::hosted, guest.address);
   if (guest.complete) take_borders_word(guest, before, news);
@@ -346,8 +360,8 @@ void Exits::review(Guest& guest, std::vector<ToldFlow> news) {
   due = std::min(due, guest.waits.judge(flows, outlook_, now));
   if (hosted && std::ranges::any_of(flows, unplaced)) canvass_.open(guest.address);
 
-  const bool wary = now < wary_until(guest);
-  if (wary) due = std::min(due, wary_until(guest));
+  const bool wary = heard_until_ < wary_until(guest);
+  if (wary) due = std::min(due, now < wary_until(guest) ? wary_until(guest) : now + kNextTurn);
   const bool complete =
       (guest.complete && !wary && !guest.seems_away && !is_undecided(guest, flows)) || !outlook_.wraps();
   std::vector<Flow> changed = flows;
@@ -393,6 +407,9 @@ Time Exits::seek_flows(Guest& guest) {
     done = std::min(done, std::max(guest.orphaned + Canvass::kLongestWait, needed + kFarBorderSpeaks));
   // No packet is held for longer, however late the old router was given up.
   done = std::min(done, borders_needed_at(guest, false) + Canvass::kLongestWait);
+  // But borders that were asked late still get their time.
+  if (const Time answered = canvass_.done_at(guest.address); answered != kNever)
+    done = std::max(done, answered - kLoneDatagramSpares);
   guest.complete = done <= now;
   return guest.complete ? kNever : std::min({done, reminder, needed > now ? needed : kNever});
 }
@@ -411,7 +428,7 @@ Time Exits::borders_needed_at(const Guest& guest, bool old_router_may_answer) co
   for (const auto& [fingerprint, record] : unsure_.of(guest.address)) {
     if (!outlook_.binds(Flow{fingerprint}.v4())) continue;
     const bool urgent = !old_router_may_answer || (guest.reminders > 1 && !is_lone(fingerprint, record));
-    needed = std::min(needed, record.first + (urgent ? 0s : kLoneDatagramSpares));
+    needed = std::min(needed, record.held_since + (urgent ? 0s : kLoneDatagramSpares));
   }
   return needed;
 }
@@ -472,7 +489,7 @@ Time Exits::place_unsure(Guest& guest, std::vector<Flow>& flows) {
     }
     if (flow.state == State::waiting && !flow.tcp() && record.last < record.first + kCallProven) {
       // It may be a call whose phone has left, so its packets are dropped. A new connection sends them again.
-      if (now >= record.last + kCallPause) given_up.push_back(fingerprint);
+      if (heard_until_ >= record.last + kCallPause) given_up.push_back(fingerprint);
       due = std::min(due, now + kListenEvery);
       continue;
     }

@@ -47,7 +47,7 @@ class Exits {
   void on_roam(Ipv4 address, Anchor from, Anchor to);
   // This daemon has not run for so long.
   void on_stalled(Duration stall);
-  void on_unsure(const UnsurePacket& packet);
+  void on_unsure(UnsurePacket packet);
   void on_message(RouterId from, const HandFlows& handed);
   void on_message(RouterId from, const WantFlows& wish);
   void on_message(RouterId from, const Orphans& orphans);
@@ -72,6 +72,7 @@ class Exits {
     Time arrived;
     Time answered = Time::min();
     Time strange_until = Time::min();  // it may have flows by a border that nobody here has heard of
+    bool heard = false;  // the kernel took a guess from it soon after, and so would have taken a call's
     Time left = kNever;
     std::optional<RouterId> old_router;
     Time sought;             // when the search for its flows began
@@ -102,6 +103,7 @@ class Exits {
   void seek_afresh(Guest& guest, std::optional<RouterId> old_router);
   void listen_afresh(Guest& guest);
   void allow_for_stall(Guest& guest);
+  void look_at_backlog();
   void sweep();
   void forget(Ipv4 address);
   void hand(const Guest& guest, RouterId to);
@@ -133,6 +135,8 @@ class Exits {
   Unsure unsure_;
   std::map<Ipv4, Guest> guests_;  // those that are hosted, and kMaxDeparted more
   size_t departed_ = 0;
+  Time heard_until_;               // no earlier guess is still to be read
+  Time loss_found_ = Time::min();  // of guesses
   Time resumed_ = Time::min();
   Time behind_until_ = Time::min();  // a phone that seems to have stayed may have been away
   bool inheritance_swept_ = false;

@@ -23,10 +23,11 @@ bool Unsure::add(const UnsurePacket& packet) {
     context_.count("exits.guesses_not_kept");
     return false;
   }
-  const auto [entry, added] = records.try_emplace(packet.fingerprint, Record{context_.now, context_.now});
+  const auto [entry, added] =
+      records.try_emplace(packet.fingerprint, Record{context_.now, packet.arrived, packet.arrived});
   Record& record = entry->second;
-  record.longest_pause = std::max(record.longest_pause, context_.now - record.last);
-  record.last = context_.now;
+  record.longest_pause = std::max(record.longest_pause, packet.arrived - record.last);
+  record.last = packet.arrived;
 
   const size_t size = packet.bytes.size() + kOverhead;
   size_t of_phone = size;
@@ -58,7 +59,7 @@ void Unsure::forget_pauses(Ipv4 address) {
   const auto found = phones_.find(address);
   if (found == phones_.end()) return;
   for (auto& [fingerprint, record] : found->second) {
-    record.first = record.last = context_.now;
+    record.held_since = record.first = record.last = context_.now;
     record.longest_pause = 0s;
   }
 }

@@ -12,6 +12,8 @@ class Unsure {
     Buffer bytes;
   };
   struct Record {
+    Time held_since;
+    // By the kernel, so a late daemon sees no pause that was not there.
     Time first;
     Time last;
     Duration longest_pause{};

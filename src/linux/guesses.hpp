@@ -16,9 +16,10 @@ class Guesses {
   // Call it after each look at the interfaces.
   void follow_hub();
   void send_again(Bytes packet);
+  UnsureBacklog backlog();
 
  private:
-  void on_copy(Bytes copy);
+  void on_copy(Time arrived, Bytes copy);
 
   Kernel& kernel_;
   std::function<void(const UnsurePacket&)> handler_;
