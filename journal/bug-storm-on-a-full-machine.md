@@ -83,4 +83,4 @@ The first version read such an echo as a wait of 5 ms. A reviewer saw that this 
 **That did not cure it.** With the first version, seeds 8101 to 8103 broke `roam_reached` 3,904, 1,154 and 94 times, against 0.4.0's 600, 1 and 0 ([the figures](../docs/benchmarks.md#a-storm-with-nat)).
 Seed 7101 and the parent commit were not run again, so its gain alone is not known. In each run the first break was a phone that roamed at the cut, and then lost every packet to the internet.
 
-Two runs would narrow it, and neither was made: today's daemon with `--no-nat`, which separates the exits from the rest; and the trial's floor split in two, since it also capped the share that control takes from the pace.
+**It was the neighbour's daemon whose delay cut the pace.** [A later entry](late-daemons-in-a-storm.md) mends that and one more cause, and says what is left.

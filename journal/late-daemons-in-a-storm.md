@@ -1,0 +1,61 @@
+# Late daemons in a storm
+
+**The problem.** On 1,200 real daemons, a storm with NAT [broke its promises thousands of times](bug-storm-on-a-full-machine.md#with-nat). Two rules turned a daemon's lateness into an outage. Both are mended, but **storms on a full machine still break promises.**
+
+Each cell is one run of `bench/full-size storm SEED --tail 3` on 32 cores, for seeds 8101 and 7101. The machine was full: in the last two rows, where it was read, a daemon waited nearly 1 s for a core, which voids a run.
+Each row had a machine of its own, and the first's was the slowest. The first two carried a tracing patch, and the last has other changes too. So the rows show a direction and not a size.
+
+| Build | `roam_reached` broken | `kernel_over_pace` | `mesh.pace_cuts` | Every roam, p99, ms |
+|---|---|---|---|---|
+| Before | 13,178; 1,270 | 269,460; 21,604 | 529; 210 | Infinite; 812 |
+| A late neighbour is no queue | 1,249; 245 | 2,302; 2,375 | 0; 3 | 1,376; 630 |
+| And the kernel times unknown flows | 430; 6 | 1,764; 1,660 | 0; 0 | 1,141; 319 |
+
+It also shows on four cores, in under three minutes: `generate storm --routers 200 --phones 30000 --seconds 31 --seed 7101`, run under `taskset` with `--engine procs --tail 4 --reroute-probes 0`. The first change took that from 979 breaks to 2.
+
+## A late neighbour looked like a full queue
+
+A throwaway patch logged every fall of a pace with its reason. One rule made 97% of the fall, counted in halvings: an echo was lost, and the next one's round trip was 50 ms longer than its wait explained.
+That rule is for a queue which was there before the first echo. But a round trip includes the neighbour's daemon, and answers came 100 to 850 ms late. Links with empty queues fell to a fifth of their rate, and rose only slowly.
+
+A hidden queue lengthens every round trip, so the rule now goes by the least one. The answer also says how long the neighbour kept the echo, since a link that is first used in a storm may never have had a prompt one.
+The same change stops a full queue on the way back from cutting the pace. `pacer_test.cpp` has a test for each.
+
+| Wrong guess | What the trace showed |
+|---|---|
+| The sender's own delay | It had been mended, and the cuts went on. |
+| Control's share lingers after a burst | It was 13 to 19% while packets were dropped, near what the links really carried. |
+| The brake on unanswered echoes | It was on for 2 to 4% of the drops. |
+| The sparse lane is dropped on an estimate | After the change, the links that dropped most were 80 to 92% full. |
+
+## Each stall began a flow's wait again
+
+In a split, a router listens for half a second to tell an old call from a new flow. It timed packets as it read them, so a stall looked like a pause. It therefore began again after each stall of 100 ms, and so did the second for which a packet may be held.
+A daemon that was always that late never let a new flow out. A stall that fell just short of being noticed did the opposite, and reset an old call.
+
+Packets now carry the kernel's time, and a silence counts only once all earlier packets have been read. The router begins again only if copies were lost, or the phone had not been heard at all. Borders that are asked late still get 0.6 s to answer.
+
+| A simulated router that runs for 10 ms at a time | Before | After |
+|---|---|---|
+| `new-call-beyond-a-split-at-a-starved-router` | Loses all of its 3 s | Loses 0.4 s |
+| `call-crosses-a-split-to-a-starved-router` | Is reset | Waits |
+
+`explore --exits` failed 27 seeds of 2,500 with this change, and each of those fails without it too.
+
+## What they cost
+
+Simulated `rush --routers 100 --phones 2000 --seconds 30`, on seeds 9201 and 9202. The second change moved none of these figures.
+
+| The first change | Every roam: p99, worst, ms | Calls' delay, p99, ms | Goodput, kbit/s |
+|---|---|---|---|
+| Without | 27, 69; 27, 37 | 69; 67 | 598; 717 |
+| With | 27, 87; 26, 39 | 69; 67 | 620; 721 |
+
+Calls lost under 0.02% either way.
+
+## What is left
+
+- **The last breaks** are nearly all new connections of phones that had just roamed. The first of each run ended 2.5 and 2.9 s after its roam. They are not traced. A wait of a second for the borders leaves a late daemon little of the two that are promised.
+- **The burst of work** has no one cause. In a profile of 200 daemons, no function of the daemon took over 3% of the samples.
+- **Loops** were most likely replays. The nine that were looked at were each for one phone, and spanned its roam. On real daemons the lab cannot mark a replayed packet, so one that crosses a link again counts as a loop.
+- **Simulated `storm --seed 5306 --seconds 60`** really fills a link: phones take 76 to 81% of it and control 15 to 20%. It held every promise with and without the first change, with a p99 of 2.0 and 1.0 s. Neither run cut a pace, and earlier runs gave 0.55 to 2.4 s.
