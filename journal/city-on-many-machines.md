@@ -11,3 +11,5 @@ On one machine of 32 cores, `storm` with 1,200 routers and NAT is always void, a
 The first three runs left two more, for 20 and 40 machines. Is a run valid if each machine has whole districts, or if its cores never sleep? And how does the burst grow from 1,200 routers to 2,400?
 
 Those were void too, so 36 machines try once more for a valid run: 30 districts, on the 30 machines that keep time best. They also rehearse a city's power cut, before one of five times the size.
+
+That was valid. Before the whole city, one of half its size, on 60 of 68 machines, is to show whether 40 routers still fit a machine.
