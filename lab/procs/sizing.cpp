@@ -6,6 +6,8 @@ namespace tidemesh::lab::procs {
 namespace {
 
 constexpr size_t kRoutersPerShard = 40;
+// A short stretch may have a whole crowd, whose frames filled one thread (journal/city-on-many-machines.md).
+constexpr size_t kRoutersPerShardOfStretch = 5;
 constexpr size_t kRoutersPerBusyCore = 24;
 constexpr size_t kLeasesPerCoreSecond = 27'000;
 constexpr uint32_t kTickUs = 200;
@@ -20,7 +22,8 @@ Sizing::Sizing(size_t routers, const RunOptions& options, const ProcsOptions& pr
   // A wake-up on another core costs several times one on the same core. But pinned runs cannot avoid each
   // other, so only one that fills the machine is pinned.
   if (!procs.pin.value_or(routers >= kRoutersPerBusyCore * cores)) pins.clear();
-  if (shards == 0) shards = pins.empty() ? std::min(1 + routers / kRoutersPerShard, (cores + 1) / 2) : cores;
+  const size_t per_shard = procs.machines.empty() ? kRoutersPerShard : kRoutersPerShardOfStretch;
+  if (shards == 0) shards = pins.empty() ? std::min(1 + routers / per_shard, (cores + 1) / 2) : cores;
   tick = Duration(procs.tick_us.value_or(pins.empty() ? kTickUs : kPinnedTickUs));
   longest_tick = procs.tick_us ? tick : kLongestTick;
   // Every router takes in every lease, so the usual rate of admission would overload a full machine.
