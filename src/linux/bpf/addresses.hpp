@@ -36,8 +36,10 @@ INLINE __u16 host_entry(__u32 index) {
 INLINE __u32 router_of(const Address& outbound) { return swapped(outbound.words[3]) & 0xffffff; }
 
 // Of the router with that lasting id, or 0.
-INLINE __u16 anchor_of(__u32 id) {
-  const __u16* anchor = lookup<__u16>(&routers, &id);
+VERIFIED_ONCE __u16 anchor_of(__u32 id) {
+  if (const __u16 anchor = tables.routers.anchor_of(id)) return anchor;
+  const RouterKey key{kRouterKeyBits, id};
+  const __u16* anchor = lookup<__u16>(&more_routers, &key);
   return anchor != nullptr ? *anchor : 0;
 }
 

@@ -19,8 +19,8 @@ static Tables& tables = reinterpret_cast<Tables&>(table_words);
 MAP(hosts, BPF_MAP_TYPE_ARRAY, BPF_F_MMAPABLE, 1, __u32, HostGroup);
 // Babel's routes.
 MAP(prefixes, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kPrefixes, Destination, PrefixRoute);
-// Routers' lasting ids, to their anchors.
-MAP(routers, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kAnchors, __u32, __u16);
+// What Tables::routers has no room for.
+MAP(more_routers, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kAnchors, RouterKey, __u16);
 MAP(own_addresses, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kOwnAddresses, Address, __u8);
 MAP(networks, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kNetworks, PrefixKey, Reach);
 // admin::NetworkExits, in the form of a flow's exit. It holds the networks of all standings twice over.

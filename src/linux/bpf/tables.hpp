@@ -6,6 +6,7 @@
 #include "linux/bpf/itinerary.hpp"
 #include "linux/bpf/outlet.hpp"
 #include "linux/bpf/provider_gauge.hpp"
+#include "linux/bpf/router_rows.hpp"
 #include "linux/bpf/watch.hpp"
 #include "linux/bpf/window.hpp"
 
@@ -232,6 +233,7 @@ struct Tables {
   FlowSet no_flows;  // what a new set is copied from, since the stack is too small
   Talker talkers[kTalkers];
   Arrivals arrivals;
+  RouterRows routers;
   GardenTable<kPhones> garden;
   __u64 phones[kPhones];  // a MAC address in the first six bytes, so that it changes in one store
 };

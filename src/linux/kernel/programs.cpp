@@ -115,7 +115,7 @@ Programs::Programs(const Pool& pool, bool border) {
   own_addresses_ = map("own_addresses");
   networks_ = map("networks");
   network_exits_ = map("network_exits");
-  routers_ = map("routers");
+  more_routers_ = map("more_routers");
   places_ = map("places");
   bans_ = map("bans");
   garden_ = map("garden");
@@ -173,7 +173,15 @@ void Programs::set_prefix(const Prefix& prefix, std::optional<uint8_t> hop) {
 }
 
 void Programs::set_router(uint32_t hardware, std::optional<uint16_t> anchor) {
-  set_entry(routers_, &hardware, anchor, "cannot add a router");
+  using Rows = bpf::RouterRows;
+  const bpf::RouterKey key{bpf::kRouterKeyBits, hardware};
+  const std::span row(tables().routers.rows[Rows::row_of(hardware)]);
+  auto place = std::ranges::find_if(row, [&](__u32 entry) { return Rows::anchor_in(entry, hardware) != 0; });
+  // No router moves from the trie to its row, since a packet could then miss it in both.
+  if (uint16_t old = 0; place == row.end() && bpf_map_lookup_elem(more_routers_.get(), &key, &old) != 0)
+    place = std::ranges::find(row, 0U);
+  if (place == row.end()) return set_entry(more_routers_, &key, anchor, "cannot add a router");
+  publish(*place, anchor && *anchor != 0 ? Rows::entry_of(hardware, *anchor) : 0);
 }
 
 void Programs::set_place(const bpf::HopKey& key, std::optional<uint8_t> place) {

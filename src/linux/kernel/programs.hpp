@@ -76,7 +76,7 @@ class Programs {
   Fd own_addresses_;
   Fd networks_;
   Fd network_exits_;
-  Fd routers_;
+  Fd more_routers_;
   Fd places_;
   Fd bans_;
   Fd garden_;
