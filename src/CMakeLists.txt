@@ -64,6 +64,10 @@ set_source_files_properties(${seldom_run} leasing/store.cpp leasing/quorum.cpp l
   linux/kernel/features.cpp linux/kernel/filters.cpp linux/kernel/links.cpp linux/kernel/networks.cpp
   linux/kernel/routing_tables.cpp linux/kernel/surroundings.cpp linux/kernel/sysctls.cpp linux/kernel/undo.cpp
   DIRECTORY . .. PROPERTIES COMPILE_OPTIONS "-Os;-Wno-unknown-warning-option;-Wno-maybe-uninitialized")
+# A failed assertion gives its file and line. Its function's name in full, with all template arguments, adds little.
+foreach(library tidemesh_core tidemesh_shell)
+  target_compile_definitions(${library} PRIVATE $<$<CXX_COMPILER_ID:GNU>:__PRETTY_FUNCTION__=__func__>)
+endforeach()
 
 add_executable(tidemeshd daemon/main.cpp)
 target_link_libraries(tidemeshd PRIVATE tidemesh_shell -Wl,--gc-sections)
