@@ -23,6 +23,8 @@ sockaddr_un unix_address(const std::string& path) {
   return address;
 }
 
+bool is_absent(const std::string& path) { return access(path.c_str(), F_OK) < 0 && errno == ENOENT; }
+
 Buffer read_file(const std::string& path, size_t limit) {
   const std::string doing = "cannot read " + path;
   return read_all(Fd(check(open(path.c_str(), O_RDONLY | O_CLOEXEC), doing)), limit, doing);
@@ -44,6 +46,7 @@ std::string read_text(const std::string& path) {
 }
 
 std::string read_text_if_there(const std::string& path, size_t limit) try {
+  if (is_absent(path)) return {};
   const Buffer bytes = read_file(path, limit);
   return {bytes.begin(), bytes.end()};
 } catch (const std::system_error&) {

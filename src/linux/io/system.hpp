@@ -67,6 +67,8 @@ int connect_to(const Fd& socket, const Address& address) {
 
 sockaddr_un unix_address(const std::string& path);
 
+// Asking spares an exception, the first of which brings the tables for unwinding into memory.
+bool is_absent(const std::string& path);
 // Refuses a file of more than `limit` bytes.
 Buffer read_file(const std::string& path, size_t limit);
 Buffer read_all(const Fd& file, size_t limit, std::string_view doing);

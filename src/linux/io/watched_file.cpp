@@ -21,6 +21,10 @@ WatchedFile::Version WatchedFile::version(const Fd& file) const {
 Buffer WatchedFile::read() {
   known_ = version();
   restored_given_ = false;
+  if (is_absent(path_)) {
+    unread_ = false;
+    return {};
+  }
   try {
     const std::string doing = "cannot read " + path_;
     const Fd file(check(open(path_.c_str(), O_RDONLY | O_CLOEXEC), doing));
