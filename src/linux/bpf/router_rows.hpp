@@ -4,8 +4,8 @@
 
 namespace tidemesh::bpf {
 
-// Routers' lasting ids, of 24 bits, to their anchors. A router that finds its row full goes into a trie, which
-// costs nothing while it is empty. journal/empty-buckets.md has the reasons.
+// Routers' lasting ids, of 24 bits, to their anchors. A router that finds its row full goes into a trie,
+// which costs nothing while it is empty. journal/empty-buckets.md has the reasons.
 struct RouterRows {
   static constexpr __u32 kRows = 1 << 12;
   static constexpr __u32 kWays = 4;
