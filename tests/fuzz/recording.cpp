@@ -110,6 +110,36 @@ Buffer disputed(uint32_t index) {
   return packet.put(body.bytes()).take();
 }
 
+void talk_with_borders(Mesh& mesh) {
+  // Router 0 asks the other border about a TCP connection that nobody knows, and is asked in turn.
+  mesh.apply(0, {.kind = Step::Kind::guess, .who = 10, .bytes = {11}});
+  mesh.apply(4, {.kind = Step::Kind::guess, .who = 14, .bytes = {11}});
+  mesh.run(300ms);
+  // It misses a handover, and so is asked for that phone's flows.
+  for (const uint8_t neighbour : {1, 2}) mesh.link(0, neighbour, false);
+  mesh.hear(1, arrive(3, 13));
+  for (const uint8_t neighbour : {1, 2}) mesh.link(0, neighbour, true);
+  mesh.run(1s);
+  // A lost router's trail ends at router 0, which follows its phones.
+  for (const uint8_t number : {3, 4}) mesh.hear(2, arrive(number, 10 + number));
+  for (const uint8_t leaf : {1, 0}) {
+    mesh.link(leaf, 2, false);
+    mesh.run(1s);
+  }
+  mesh.run_until(0, [](const Router& router) { return router.status().routers == 2; });
+  for (const uint8_t number : {3, 4}) mesh.hear(1, arrive(number, 10 + number));
+  for (const uint8_t leaf : {0, 1}) mesh.link(leaf, 2, true);
+  mesh.run_until(0, [](const Router& router) { return router.status().routers == kRouters; });
+  // Two phones leave a router that is cut off, so router 0 speaks unasked as a border, and is spoken to.
+  for (const uint8_t number : {3, 4}) mesh.hear(6, arrive(number, 10 + number));
+  mesh.link(6, 2, false);
+  mesh.run_until(0, [](const Router& router) { return router.status().routers < kRouters; });
+  mesh.hear(0, arrive(3, 13));
+  mesh.hear(4, arrive(4, 14));
+  mesh.link(6, 2, true);
+  mesh.run_until(0, [](const Router& router) { return router.status().routers == kRouters; });
+}
+
 Recording record(Mode mode) {
   Mesh mesh(mode);
   for (const uint8_t border : {0, 5}) mesh.apply(border, {.kind = Step::Kind::uplink, .who = 1});
@@ -138,33 +168,7 @@ Recording record(Mode mode) {
     mesh.hear(router, arp(1, mac, address(13), address(14)));
   }
 
-  // Router 0 asks the other border about a TCP connection that nobody knows, and is asked in turn.
-  mesh.apply(0, {.kind = Step::Kind::guess, .who = 10, .bytes = {11}});
-  mesh.apply(4, {.kind = Step::Kind::guess, .who = 14, .bytes = {11}});
-  mesh.run(300ms);
-  // It misses a handover, and so is asked for that phone's flows.
-  for (const uint8_t neighbour : {1, 2}) mesh.link(0, neighbour, false);
-  mesh.hear(1, arrive(3, 13));
-  for (const uint8_t neighbour : {1, 2}) mesh.link(0, neighbour, true);
-  mesh.run(1s);
-  // A lost router's trail ends at router 0, which follows its phones.
-  for (const uint8_t number : {3, 4}) mesh.hear(2, arrive(number, 10 + number));
-  for (const uint8_t leaf : {1, 0}) {
-    mesh.link(leaf, 2, false);
-    mesh.run(1s);
-  }
-  mesh.run_until(0, [](const Router& router) { return router.status().routers == 2; });
-  for (const uint8_t number : {3, 4}) mesh.hear(1, arrive(number, 10 + number));
-  for (const uint8_t leaf : {0, 1}) mesh.link(leaf, 2, true);
-  mesh.run_until(0, [](const Router& router) { return router.status().routers == kRouters; });
-  // Two phones leave a router that is cut off, so router 0 speaks unasked as a border, and is spoken to.
-  for (const uint8_t number : {3, 4}) mesh.hear(6, arrive(number, 10 + number));
-  mesh.link(6, 2, false);
-  mesh.run_until(0, [](const Router& router) { return router.status().routers < kRouters; });
-  mesh.hear(0, arrive(3, 13));
-  mesh.hear(4, arrive(4, 14));
-  mesh.link(6, 2, true);
-  mesh.run_until(0, [](const Router& router) { return router.status().routers == kRouters; });
+  talk_with_borders(mesh);
 
   // The operator's messages, to and from router 0.
   for (const uint8_t router : {0, 4}) {

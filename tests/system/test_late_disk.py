@@ -132,7 +132,7 @@ def test_routers_from_one_image_start_with_their_own_ids_and_nothing_of_the_mode
 def test_notices_that_cannot_be_read_are_set_aside(net: Network) -> None:
     router, _ = net.line(2)
     (router.folder / "state").mkdir()
-    (router.folder / "state/notices").write_bytes(bytes(9 << 20))
+    (router.folder / "state/notices").write_bytes(bytes(17 << 20))
     net.start(router)
     router.ctl("ban", "02:00:00:00:99:01")
-    assert (router.folder / "state/notices.unread").stat().st_size == 9 << 20
+    assert (router.folder / "state/notices.unread").stat().st_size == 17 << 20
