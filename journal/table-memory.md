@@ -9,7 +9,7 @@ their time was cache misses.
 
 ## The first layout
 
-This is the layout up to acf87a9. "Packing it", below, describes the present one.
+This is the layout up to acf87a9. "Packing it", below, describes the next, and [a-citys-memory.md](a-citys-memory.md) the present one.
 
 | What | Bytes | At 60,000 leases |
 |---|---|---|

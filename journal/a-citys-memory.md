@@ -1,0 +1,57 @@
+# A city's memory
+
+The simulator should run 5,000 routers with 250,000 phones in 40 GB, which is 8 MB a router. 0.4.0 took 90 GB. **The aim is missed:** see [the full size](#the-full-size).
+Nearly all of it is the routers' own tables, so those were made smaller, which serves real routers too.
+
+## What each change gained
+
+The first three ran on `churn --routers 300 --phones 15000 --seconds 20 --seed 3704` with a /17 pool, three times in turns, from 4761808b. Their reports and histories were the same, byte for byte.
+
+| Change, each on top of the last | Peak, MB | CPU, s |
+|---|---|---|
+| None | 692 to 695 | 58, 56, 58 |
+| Claims and locations in `PackedRows` | 578 to 581 | 64, 60, 55 |
+| A neighbour's marks for a router in 8 bytes, and not 28 | 569 to 571 | 64, 56, 53 |
+| Flat sets, an index of anchors without their ids, smaller seats, growth by a sixteenth | 553 to 561 | 59, 68, 64 |
+
+The machine was overloaded. Sharing one core at the same moment, the first build took 84 s and the last 87, so the price is about 4% of the simulator's time. No real daemon was measured.
+With 5,000 routers and no leases yet, the three together took the simulator from 27.9 to 22.3 GB.
+
+`PackedRows` stores a base for each field of 128 addresses, and each row's distances from it. With 31,250 leases a claim then takes 13 bytes and a location under 4, headers included, against 24 and 12.
+**The lab flatters this.** Its MAC addresses are numbered, and its leases are all minutes old. By arithmetic, real ones need about 20 and 5 bytes.
+
+Three later changes were not measured alone: round bases, since laying rows out again took 5% of a city's warm-up; half as many chains; and the simulator's watched routes side by side, since reading them took 5% of a storm.
+
+## What is left
+
+A sampling heap profiler, in a storm of 625 routers and 31,250 phones:
+
+| Part | Bytes for each router and phone |
+|---|---|
+| Claims | 12.9 |
+| Logs' entries | 12.0 |
+| Tables with an entry for each router | 7.2 |
+| The model kernel's routes | 4.2 |
+| Locations | 3.7 |
+
+These were worked out and not built:
+
+| Option | Why not |
+|---|---|
+| Log entries of one to five bytes | About 7 GB in the lab, where a log's addresses lie close together. After real phones have walked and renewed, they do not. |
+| One layout for the whole table | Its widths would only grow, and a change would stall the router. |
+| Simulated routers share their logs and their claims' phones | It is the only way to 40 GB that was found. It puts locks and shared state into the core, for no real router's sake. |
+
+## Time
+
+A city's profile is flat: in the warm-up no function takes 3%. A build with profile feedback, link-time optimisation and `-march=native` took 54 s on the run above. The guess had been a quarter less.
+
+**Admitting residents faster was a mistake.** At 5,000 a second, a third come to the terminal, whose routers have used up every arc nearby. They fell behind from four fifths of the crowd on, and 13,000 phones were left waiting.
+Those were then served at 300 a second, and later 110. The run was given up with 3,600 still waiting, 56 s after the last had come.
+Among 400 routers, 1,600 arrivals a second took control to 61% of a link and dropped 28,000 routed messages, so repeated requests for loans are the likely cause.
+
+A router that borrows also looks through every full arc that is nearer than a vacancy. Those searches kept one or two of ten threads busy while the rest waited. They now refuse a taken address first.
+
+## The full size
+
+5,000 routers in 40 districts held 250,000 leases in 57 GB, at the end of a warm-up that took nearly three core-hours.
