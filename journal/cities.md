@@ -11,7 +11,7 @@
 | A trunk is known by its delay | The file needs no new key, and a hand-written city divides too. |
 | Probes and receipts between districts are written 20 ms ahead | They were written 1 ms ahead, and their lateness voids a run as frames' does. |
 
-A phone that roams to another district, and news of a phone's new address, are still written 1 ms ahead. They are rare in `storm` and `rush`, but may void `arrivals` or `day` on distant machines.
+So is [every other letter](city-on-many-machines.md#what-voids-a-run) since.
 
 **First runs,** in the simulator, one each. Every promise held.
 
@@ -21,4 +21,4 @@ A phone that roams to another district, and news of a phone's new address, are s
 | `day --routers 600 --districts 4 --phones 2000 --seconds 30 --seed 12` | 143; 286 ms, of 319 roams | 100 ms | 3.1% |
 | `split --routers 600 --phones 2000 --cut-seconds 10 --seconds 35 --seed 13` | 21; 228 ms, of 368 | 480 ms | 5.4% |
 
-A city of 30 real daemons ran as three labs on loopback. None has yet run on separate machines.
+A city of 30 real daemons ran as three labs on loopback. [Larger ones](city-on-many-machines.md) have since run on up to 60 machines.
