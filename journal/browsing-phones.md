@@ -40,7 +40,7 @@ The other 1,110 UDP flows moved 19 times, each after its phone had crossed a spl
 
 - 17 were quiet flows that sent beyond the split, which is a stated limit.
 - One was a call of 0.7 s whose phone came back to a router that had no sign of its absence, and sent before its ARP request. No access point reported it. It is not traced further.
-- One quiet flow sent nothing until 9 s after the merge, when its phone had walked back. The likely cause is that nothing repeats a handover at a merge. It is a known issue. A short test shows it in 10 runs of 10 if the phone roams twice beyond the split, and it showed in one of two with a single roam. The simulator held on 40 runs.
+- One quiet flow sent nothing until 9 s after the merge, when its phone had walked back. The likely cause is that nothing repeats a handover at a merge. A short test showed it in 10 runs of 10 if the phone roams twice beyond the split, and it showed in one of two with a single roam. The simulator held on 40 runs. Around a split, a silent phone's set is now handed over again after a second, to its latest router. The first form of that followed the address, and so could have given a rival the set.
 
 New IPv4 connections took 1.04 s at p99, and 3.2 s at most.
 

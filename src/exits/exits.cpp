@@ -12,6 +12,7 @@ constexpr Duration kSweepEvery = 5s;
 // A set is kept for a new router that has not had it yet, or longer for a phone that is off the air.
 constexpr Duration kKeptForHeir = 5s;
 constexpr Duration kKeptForPhone = 3min;
+constexpr Duration kMergeBringsRoams = 1s;
 constexpr unsigned kReminders = 3;
 constexpr Duration kLongestReminder = 300ms;
 // Time for a dead router to be found so, after which the borders need no question. A datagram that is held
@@ -40,6 +41,10 @@ template <typename Flows>
 auto* find(Flows& flows, uint32_t fingerprint) {
   const auto found = std::ranges::find(flows, fingerprint, &Flow::fingerprint);
   return found != flows.end() ? &*found : nullptr;
+}
+
+bool are_silent(const std::vector<Flow>& flows) {
+  return std::ranges::all_of(flows, [](const Flow& flow) { return flow.idle > 2s; });
 }
 
 bool unplaced(const Flow& flow) { return !flow.exit && flow.state != State::open; }
@@ -99,7 +104,7 @@ void Exits::on_arrived(const Arrival& arrival) {
   listen_afresh(guest);
   const std::vector<Flow> flows = forwarding_.flows(FlowSide::hosted, address);
   // A busy phone asks for its gateway twice a minute, which must not keep its idle flows waiting for ever.
-  const bool was_silent = std::ranges::all_of(flows, [](const Flow& flow) { return flow.idle > 2s; });
+  const bool was_silent = are_silent(flows);
   for (const Flow& flow : flows) {
     note_exit(flow);
     if ((outlook_.wraps() || outlook_.stranded()) && was_silent && may_have_worked_elsewhere(guest, flow))
@@ -234,7 +239,25 @@ void Exits::on_moved(Ipv4 address, RouterId new_router, uint32_t version) {
   // It has left before its calls could show themselves, so the next router must look for them too.
   if (!guest.vouched && context_.now < guest.sought + kCallResumes + kCallProven) guest.complete = false;
   guest.heir = {new_router, version};
-  if (outlook_.wraps()) hand(guest, new_router);
+  guest.latest_router = new_router;
+  if (!outlook_.wraps()) return;
+  hand(guest, new_router);
+  // At a merge, the route may not be there yet, and the phone may have walked on long ago.
+  const std::vector<Flow> flows = forwarding_.flows(FlowSide::hosted, address);
+  if (!outlook_.divided() || flows.empty() || !are_silent(flows)) return;
+  context_.after(guest.handing_again, kMergeBringsRoams, [this, &guest] {
+    if (guest.heir && guest.latest_router) hand(guest, *guest.latest_router);
+  });
+}
+
+// A set names only an address, so a router that now has a rival would take it for the rival's.
+void Exits::on_located(Ipv4 address, RouterId router, bool same_phone) {
+  std::optional<RouterId>& latest = guests_.at(address).latest_router;
+  if (same_phone) {
+    latest = router;
+  } else if (latest == router) {
+    latest.reset();
+  }
 }
 
 void Exits::hand(const Guest& guest, RouterId to) {
@@ -255,6 +278,7 @@ void Exits::on_message(RouterId /*from*/, const HandFlows& handed) {
   const auto found = guests_.find(handed.address);
   if (found == guests_.end()) return;
   Guest& guest = found->second;
+  context_.count("exits.flows_taken_over", handed.flows.size());
   const bool completes = !guest.vouched && handed.complete_at > guest.old_version;
   if (completes) {
     guest.complete = guest.vouched = true;

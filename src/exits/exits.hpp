@@ -43,6 +43,8 @@ class Exits {
   void on_withdrawn(Ipv4 address);
   // That router's location for the same phone has replaced this router's.
   void on_moved(Ipv4 address, RouterId new_router, uint32_t version);
+  // Another router has a location for the address of `phone_at`, which may be a rival's.
+  void on_located(Ipv4 address, RouterId router, bool same_phone);
   // Any phone's location has gone from one router to another.
   void on_roam(Ipv4 address, Anchor from, Anchor to);
   // This daemon has not run for so long.
@@ -86,6 +88,8 @@ class Exits {
     // It may come back with new flows while no daemon runs, so the kernel must take none for new.
     bool seems_away = false;
     std::optional<Heir> heir;
+    std::optional<RouterId> latest_router;  // its heir, or the next that a merge has told of
+    Timer handing_again;
     std::vector<ToldFlow> stale;   // from borders, until it is known that no other has seen them since
     std::vector<uint32_t> strays;  // flows that left by the default route, while the borders are asked
     Waits waits;

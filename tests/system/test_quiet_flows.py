@@ -10,11 +10,8 @@ from rig.border import SERVER
 from rig.providers import Call, Providers
 from rig.waiting import repeating
 
-MOST_MERGES = 5  # the first nearly always shows it
-
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing repeats a handover at a merge")
 def test_a_quiet_flow_keeps_its_exit_after_a_merge(net: Network) -> None:
     district = Providers(net)
     phone, lamps = district.start(), district.lamps
@@ -25,17 +22,15 @@ def test_a_quiet_flow_keeps_its_exit_after_a_merge(net: Network) -> None:
         phone.roam(lamps[number])
         district.wait_for_exit(phone, district.borders[number])
 
-    for _ in range(MOST_MERGES):
-        with contextlib.closing(Call(district.server, SERVER, phone)) as call:
-            for link in across:
-                link.cut()
-            for number in [1, 2]:
-                walk_to(number)
-                time.sleep(3)  # by which its router has stopped asking for its flows
-            for link in across:
-                link.mend()
-            wait_for("the merge", lambda: not lamps[0].hosts(phone.address))
-            time.sleep(2)
-            with repeating(call.step, 0.02):
-                call.wait_for_progress("the merge")
-        walk_to(0)
+    with contextlib.closing(Call(district.server, SERVER, phone)) as call:
+        for link in across:
+            link.cut()
+        for number in [1, 2]:
+            walk_to(number)
+            time.sleep(3)  # by which its router has stopped asking for its flows
+        taken_over = lamps[2].number("exits.flows_taken_over")
+        for link in across:
+            link.mend()
+        wait_for("the handover", lambda: lamps[2].number("exits.flows_taken_over") > taken_over)
+        with repeating(call.step, 0.02):
+            call.wait_for_progress("the merge")
