@@ -50,6 +50,21 @@ New IPv4 connections took 1.04 s at p99, and 3.2 s at most.
 - **The slow provider gets waves.** With 20 phones that stood still, it had 111, 47, 0, 62, 45, 7, 30, 0 and 62 new connections in successive 10 s. The fast two were steady, and neither was herded onto.
 - **A walker's connection was not ended** when its provider stayed dead for 50 s, since each roam began an idle flow's wait again.
 
+## Why a full set still resets
+
+This is from reading the code. Nothing was built, and the 209 resets are not divided among the causes.
+
+1. **Borders can tell of more than one set holds.** `bind_flows` drops a flow that finds no place, and `steer` then sends it by the overflow's exit as if that were sure.
+2. **Two borders can each tell of an overflow,** since one lasts two hours, and the router keeps only the fresher.
+3. **An overflow can begin while flows are missing,** as beyond a split. Once the set counts as complete, an idle connection from the other side takes that exit.
+
+| Option | Verdict |
+|---|---|
+| Give the overflow to the border that carries most | Helps only with 1. The old set proves that some choice fits, but rows fill separately, so each exit must be tried. A border also names flows whose end it never saw. |
+| A nearly full set starts no flows at further borders | Misses 3, where the router does not know that the set is full. New connections must also avoid a lost border. |
+| An overflow's segment stays a guess until a border knows its flow | A border's set overflows too, and its guesses pass only by name. The router also has no place to note the answer. |
+| A border whose connection tracking does not know a segment passes it to the phone's other borders, and only the last resets it | The one that could end all three, since only that table names every flow. It needs a new wrapping, a list of the phone's borders, and no reset while one is out of reach. |
+
 ## A wrong guess
 
 Downloads that got nothing for a minute looked like lost routes. The way was open: the phone's next byte was acknowledged, and the server was in its eighth backoff.
