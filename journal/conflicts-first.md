@@ -44,3 +44,11 @@ Four routers in a line, in virtual time, one run each (`tests/unit/table/city_te
 On 30 real daemons, a split with 10,000 new leases and 14 duplicates held every promise, and each router took its 14 claims early. With the threshold at one lease, all 279 simulated scenarios and 150 of the explorer's held too.
 
 A router with an empty disk takes 250,000 leases and their locations over one such link in 45 s, of the 67 that it is allowed. That needed no change.
+
+## A merge that is cut short
+
+A second reader (a model) cut the link after the early claims had crossed, and before their logs had. Those claims were then in no log on that side. A router that restarted there caught up without them, and only the slow comparison of checksums would have brought them.
+
+The trial had six routers in a line, 4,000 leases and 79 duplicates. A fault came 0.3 to 2 s into the merge: a lasting cut, a cut of 5 s, a power cut at the link, or a lasting cut and a reboot. Four of the six simulated runs with that reboot broke `tables_equal`.
+
+A router now remembers which neighbour gave it each early claim. If that link is down and the log's copy has not come, it publishes the claim itself. All 24 runs hold. If every holder published after a timeout, a city would flood each claim thousands of times, so that was not built.

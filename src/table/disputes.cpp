@@ -10,6 +10,8 @@ constexpr Duration kLongestMerge = 30s;
 constexpr size_t kRecordsAtOnce = 1000;
 
 constexpr size_t kMostOwed = 16384;
+constexpr size_t kMostEarly = 2 * kMostOwed;
+constexpr Duration kReviewInterval = 1s;
 constexpr size_t kWindow = 4;
 constexpr unsigned kMostAttempts = 5;
 constexpr size_t kRoom = mesh::kMaxPayload - Disputed::kMaxHeader - Codec::kMaxRecordSize;
@@ -64,6 +66,9 @@ void Disputes::on_session_closed(NeighbourId neighbour) {
   synced_.reset(neighbour);
   merges_.erase(neighbour);
   peers_.erase(neighbour);
+  for (Early& early : early_) {
+    if (early.from == neighbour) early.from.reset();
+  }
 }
 
 Disputes::Merge& Disputes::merge_with(NeighbourId neighbour) {
@@ -137,12 +142,29 @@ void Disputes::take_claims(NeighbourId neighbour, Reader in) {
   while (!in.empty()) {
     const Claim record = codec.read_claim(in);
     if (!in.ok()) return context_.count("malformed_messages");
-    if (!table_.take_early(record)) continue;
+    if (early_.size() == kMostEarly || !table_.take_early(record)) continue;
+    early_.push_back({record, neighbour});
+    review_at_ = std::min(review_at_, context_.now + kReviewInterval);
     context_.count("claims_taken_early");
     for (const NeighbourId other : flood_.neighbours()) {
       if (other != neighbour) owe(other, record);
     }
   }
+}
+
+// A claim in no log would never reach a router that starts or joins later.
+void Disputes::review_early_claims() {
+  for (const Early& early : std::exchange(early_, {})) {
+    if (!table_.claims().find(early.record.address, kNoLog, 0)) continue;
+    const auto copy = [&](const Claim& held) { return copies(held, early.record); };
+    if (early.from && mesh_.bulk_ready_at(*early.from) != kNever) {
+      early_.push_back(early);
+    } else if (std::ranges::any_of(table_.claims().at(early.record.address), copy)) {
+      context_.count("claims_republished");
+      table_.publish(early.record);
+    }
+  }
+  review_at_ = early_.empty() ? kNever : context_.now + kReviewInterval;
 }
 
 void Disputes::on_message(NeighbourId neighbour, const DisputedHeard& heard) {
@@ -196,7 +218,9 @@ Time Disputes::send(NeighbourId neighbour, Peer& peer) {
 }
 
 Time Disputes::poll() {
-  Time due = kNever;
+  // What is published needs another turn to leave.
+  Time due = std::max(review_at_, context_.now);
+  if (review_at_ <= context_.now) review_early_claims();
   std::erase_if(merges_, [&](const auto& each) { return each.second.over <= context_.now; });
   for (auto& [neighbour, merge] : merges_) {
     if (!merge.unread || !synced_[neighbour]) continue;

@@ -13,7 +13,8 @@ namespace tidemesh::table {
 //
 // Each end of the link names the addresses of the grants that the other lacks, which takes a fifteenth of
 // their bytes. Where both have news of one address, they send those claims, and every router passes them on.
-// All of them come by the logs as well, so whatever is missed here is only later.
+// All of them come by the logs as well, so whatever is missed here is only later. If a neighbour is lost
+// before its logs have come, this router publishes the claims that it took from there.
 class Disputes {
  public:
   Disputes(Context& context, Table& table, const Flood& flood, mesh::Mesh& mesh)
@@ -46,6 +47,10 @@ class Disputes {
     unsigned attempts = 0;
     Time due;
   };
+  struct Early {
+    Claim record;
+    std::optional<NeighbourId> from;  // until its session closes
+  };
   struct Peer {
     std::set<std::pair<Ipv4, Mac>> owed;  // at most kMostOwed
     std::vector<Sent> under_way;          // at most kWindow
@@ -57,6 +62,7 @@ class Disputes {
   void owe(NeighbourId neighbour, const Claim& record);
   void take_addresses(NeighbourId neighbour, Reader in);
   void take_claims(NeighbourId neighbour, Reader in);
+  void review_early_claims();
   Buffer write_claims(Peer& peer) const;
   bool prepare(NeighbourId neighbour, Peer& peer);
   Time send(NeighbourId neighbour, Peer& peer);
@@ -68,6 +74,8 @@ class Disputes {
   std::bitset<babel::kMaxNeighbours> synced_;
   std::map<NeighbourId, Merge> merges_;
   std::map<NeighbourId, Peer> peers_;
+  std::vector<Early> early_;  // at most kMostEarly
+  Time review_at_ = kNever;
   uint32_t last_number_ = 0;
 };
 

@@ -83,6 +83,15 @@ TEST_F(CitysLeases, AClaimThatCameEarlyIsStillPassedOnByItsLog) {
   EXPECT_EQ(net.counted("large_merges"), 2U);
 }
 
+TEST_F(CitysLeases, AClaimThatCameEarlyIsPassedOnThoughItsLogNeverComes) {
+  split(30'000, 100);
+  ASSERT_TRUE(net.run_until([&] { return conflicts_known_to(0) == 100; }, kLeftForTheLink));
+  net.cut(1, 2);
+  net.start(0, city_settings());
+  EXPECT_TRUE(net.run_until([&] { return conflicts_known_to(0) == 100; }, 15s));
+  EXPECT_LT(claims_at(1), kNewLeases);
+}
+
 TEST_F(CitysLeases, AConflictWithARenewalIsFoundThoughRenewalsComeLast) {
   net[3].table.publish(grant(net[3].table, net.now(), Mac::of(kResidents), address(kResidents), 40min));
   net.run(30min);
