@@ -9,6 +9,7 @@ namespace tidemesh::leasing {
 namespace {
 
 constexpr size_t kMaxKept = 131072;
+constexpr size_t kMaxWithRenewals = 2 * kMaxKept;
 constexpr size_t kMaxUnwritten = 4096;
 // The file is rewritten once it has this many more entries than twice those that matter.
 constexpr size_t kSlackEntries = 1024;
@@ -58,14 +59,14 @@ void Store::absorb(Bytes file) {
   if (foreign_) error_ = other.error_;
   clocks_ = other.clocks_;
   for (const Claim& record : other.recall()) {
-    if (kept_.size() >= kMaxKept && !keeps(record)) continue;
+    if (kept_.size() >= kMaxWithRenewals && !keeps(record)) continue;
     const auto known = kept_.find(record.name());
     const Claim before = known != kept_.end() ? known->second : record;
     keep(record);
     // Deadlines of two eras cannot be compared, but both are this router's, and the later renewal's counts.
     if (before.recalled() && record.recalled() && before.deadline.era != record.deadline.era)
       kept_.at(record.name()).deadline = (record.renewed > before.renewed ? record : before).deadline;
-    if (recalled_.size() < kMaxKept) recalled_.push_back(kept_.at(record.name()));
+    if (recalled_.size() < kMaxWithRenewals) recalled_.push_back(kept_.at(record.name()));
   }
   for (const uint32_t hardware : other.routers_) {
     if (routers_.size() < ownership::Ring::kMaxSeats) routers_.insert(hardware);
@@ -262,7 +263,7 @@ std::vector<Claim> Store::kept_of_generation(const Claim& record) const {
 // A recalled lease is renewed as a new claim, which must fit beside it.
 bool Store::has_room_for(const Claim& record) const {
   if (kept_.size() < kMaxKept || keeps(record)) return true;
-  return kept_.size() < 2 * kMaxKept &&
+  return kept_.size() < kMaxWithRenewals &&
          std::ranges::any_of(kept_of_generation(record), [](const Claim& kept) { return !kept.running(); });
 }
 

@@ -118,7 +118,7 @@ class Store {
   Context& context_;
   const table::Clock& clock_;
   Time epoch_;                                    // when the file's clock read zero
-  std::map<Claim::Name, Claim> kept_;             // at most kMaxKept
+  std::map<Claim::Name, Claim> kept_;             // at most kMaxWithRenewals
   boost::container::flat_set<uint32_t> routers_;  // at most Ring::kMaxSeats
   ownership::Ring::Absences absences_;            // as many
   ownership::Ring::Absences borders_;             // as many

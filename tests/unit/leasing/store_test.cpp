@@ -425,6 +425,11 @@ TEST(Store, AFullFileStillTakesRenewalsAndRefusesTheRestAloud) {
   // After a restart, a renewal has a fresh nonce.
   Life restarted(disk);
   EXPECT_TRUE(restarted.sync({lease(next)}));
+
+  Buffer empty;
+  Life before_its_disk(empty);
+  before_its_disk.store.absorb(disk);
+  EXPECT_EQ(before_its_disk.store.recall().size(), next + 1);
 }
 
 TEST(Store, TheFileStaysSmall) {
