@@ -75,7 +75,9 @@ def test_a_syn_that_is_repeated_after_its_router_has_died_takes_the_same_exit(ne
 
 
 @pytest.mark.long
-def test_a_walkers_connection_is_ended_when_its_provider_stays_dead(net: Network) -> None:
+@pytest.mark.parametrize("habit", ["sends", pytest.param("silent", marks=pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="a phone that has sent nothing since its roam is not told"))])
+def test_a_walkers_connection_is_ended_when_its_provider_stays_dead(net: Network, habit: str) -> None:
     district = Providers(net)
     phone = district.start()
     near, far = connect(district.server, SERVER, phone)
@@ -85,6 +87,7 @@ def test_a_walkers_connection_is_ended_when_its_provider_stays_dead(net: Network
             if select.select([near], [], [], 12)[0]:
                 break
             phone.roam(district.lamps[step % 3])
-        near.send(b"still there?")
+        if habit == "sends":
+            near.send(b"still there?")
         with pytest.raises(ConnectionResetError):
             near.recv(1)
