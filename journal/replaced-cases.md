@@ -200,3 +200,37 @@ A third reader (a model) read the changes that followed, and ran nothing.
 | `FairDrop`'s phone ends its burst at a loss; a phone sends while its border starts | Stricter in one way, but each dropped a case. The old bodies are back beside the new. |
 | A former owner behind a router that it never met | The old check was wrong, and the new excuses only that case. The explorer's own file is kept too. |
 | A rival that has left; an ACK just before a power cut | Stricter. |
+
+## Tests and checks that changed after e06c406d
+
+Another reader (a model), who wrote none of them, read the diffs. The lab's checks and its limits for void runs did not change.
+
+| What went or changed | Verdict |
+|---|---|
+| A walker's connection is ended: the phone sends once more at the end | **Looser** than it was first written, since any reset of that segment passes. The silent phone is back beside it, as an expected failure. |
+| A connection that began while no daemon ran: the phone's gateway entry is pinned | **Looser,** by a new rule: a new UDP flow within 0.5 s of an unattended ARP request is held, where it used to leave. `test_unseen_roams.py` shows that one whose handshake repeats gets out. |
+| The straggler is killed only once it has saved `completed` | **Narrower** than the expected failure that it replaces, which killed it at once. That case is now a stated limit. `ASwitchThatOneRouterMadeAloneSpreadsEvenAfterItsRestart` shows why such a router must go on spreading. |
+| A missed update: the test waits for the good one's last wave, and then 30 s, for 10 | **Narrower:** an update that is overtaken before its last wave is not passed on, by the new rule. The 10 s only made a failure cheap, and no time is promised. It is stricter in checking which program runs. |
+| `AHelloAloneDoesNotOrderASwitch`; the `Switchover` fixture keeps its labels | As strict. Without them no order would be sent. |
+| Five expected failures became scenarios, with the same events | Stricter: they must now hold. |
+| A sixth, `found-download-waits-afresh-after-an-unseen-visit`, runs on one seed, where twenty were tried | As strict today: it holds on all twenty. |
+| `ferry-on-a-full-channel` has one seed again | Stricter |
+| A step beyond the last anchor; the size of a border's map; the lab's estimate of memory | As strict. Each follows a constant. |
+| The live map's search; a full lease file; the fuzzers' recording | Stricter |
+| A call of the rig may repeat its first datagram | As strict. Only new tests ask for it. |
+| In a city, probes start sooner by their trunks' delay | Stricter: they now arrive before the roam. |
+| In a city, a phone's new address reaches its peers in 120 ms, and the internet host is a trunk's delay from other districts | **A little easier:** a peer's packets go to a new address that much later. One district is as before. |
+| Machines share routers by work, and not by count; so a failed stretch has 22 of 60, for 20 | As strict. A machine's failure takes other routers than in older runs. |
+| Machines send heartbeats every 100 ms, for 20, gather letters that can wait, and carry frames on more threads | As strict. Frames never wait. Clocks are compared less often while a lane is idle. |
+
+### Outside cases that no longer run as written
+
+A tester (a model) ran all 157 cases of the earlier testers once: 120 held, 19 broke and 18 gave no verdict. One showed a bug that is fixed, one a known issue and one a stated limit. Twelve test what was withdrawn above.
+The other 22 held as adapted copies. The reader judged the tester's account of them, and did not read or run the copies.
+
+| Cases | Why they stop | The copy | Verdict |
+|---|---|---|---|
+| `address_removed`, `drain_blocks_repair`, `restart_arp`, `lossy_shortcut`, `restart_renewal_beyond`, `restart_slow_uplink_check`, `sysctl_reapplied`, `sleeper_arrives_in_restart`, `fade_poor_link`, `restart_faint_neighbours`, `twin_routers`, `uplink_lost_ipv4` | Their server speaks first, and a border now has NAT and a firewall. | `nat = false` and `inbound_from = ["wan0"]` | As strict. They say nothing of a border with the defaults. |
+| `blip_with_rationed_pings`, `ipv4_default_lost`, `returning_border_resets`, `second_default_route`, `silent_provider_unchecked`, `borders_same_id`, `border_lost_its_nat`, `standby_back_at_five_seconds` | They expect a `standby`. | The spare is expected to work too. | Withdrawn. As strict on traffic. |
+| Both cases under load, of which one is in the row above | Their fake hostapd reads every argument as a MAC address. | It does so only for `STA-NEXT` and `DEAUTHENTICATE`. | The fake was wrong. As strict. |
+| `flow_offloading` | Its emulated machine loads too few modules. | With `nft_reject_inet`, `nft_limit` and `nf_conntrack_netlink` | As strict |
