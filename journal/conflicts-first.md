@@ -52,3 +52,5 @@ A second reader (a model) cut the link after the early claims had crossed, and b
 The trial had six routers in a line, 4,000 leases and 79 duplicates. A fault came 0.3 to 2 s into the merge: a lasting cut, a cut of 5 s, a power cut at the link, or a lasting cut and a reboot. Four of the six simulated runs with that reboot broke `tables_equal`.
 
 A router now remembers which neighbour gave it each early claim. If that link is down and the log's copy has not come, it publishes the claim itself. All 24 runs hold. If every holder published after a timeout, a city would flood each claim thousands of times, so that was not built.
+
+On real daemons, four such runs took claims early, and held every promise. In a fifth the link was cut before the merge began.
