@@ -217,6 +217,8 @@ Another reader (a model), who wrote none of them, read the diffs. The lab's chec
 | `ferry-on-a-full-channel` has one seed again | Stricter |
 | A step beyond the last anchor; the size of a border's map; the lab's estimate of memory | As strict. Each follows a constant. |
 | The live map's search; a full lease file; the fuzzers' recording | Stricter |
+| The notices file that is too large has 17 MB, for 9 | As strict: it is still 1 MB over the bound. |
+| A quiet flow after a merge lost its mark. It has one merge, for five, and waits for the handover, for 2 s | It must now hold, but is **looser** than the expected failure: only the usual timeout bounds the handover, and no flow speaks before it. Not restored. |
 | A call of the rig may repeat its first datagram | As strict. Only new tests ask for it. |
 | In a city, probes start sooner by their trunks' delay | Stricter: they now arrive before the roam. |
 | In a city, a phone's new address reaches its peers in 120 ms, and the internet host is a trunk's delay from other districts | **A little easier:** a peer's packets go to a new address that much later. One district is as before. |
