@@ -30,7 +30,7 @@ set_tests_properties(expected_to_fail.ferry-on-a-full-channel PROPERTIES PASS_RE
 # the sanitizers, so put one that fails first. The merge is at t=50.
 function(fails_among_slow_routers name second)
   add_test(NAME expected_to_fail.${name}
-           COMMAND sh -c [[python3 "$1" 56000 >"$2" && for seed in 5 2 3 4 $(seq 6 13)
+           COMMAND sh -c [[python3 "$1" 56000 >"$2" && for seed in $(seq 9 13) $(seq 2 8)
                            do "$0" run "$2" --engine sim --threads 1 --quiet --seed $seed | grep -E "$3" && exit
                            done]] $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/../scenarios/slow_merge.py
                    ${name}.jsonl "^t=${second}[.][0-9]+ roam_reached")
