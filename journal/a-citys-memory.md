@@ -54,4 +54,10 @@ A router that borrows also looks through every full arc that is nearer than a va
 
 ## The full size
 
-5,000 routers in 40 districts held 250,000 leases in 57 GB, at the end of a warm-up that took nearly three core-hours.
+**No run of 5,000 routers reached its verdict.** A warm-up of 40 districts and 250,000 leases takes 3.2 core-hours and 60 GB. So the last attempt chained the workloads of seed 3701 after one:
+15 s of a day's faults, a 20 s split with 62,500 newcomers that healed over one link, a rush's downloads, and then the storm.
+
+It had 68 GB after the merge. Through the downloads and the ferry it grew by up to 0.5 GB a second, which is not traced. It was stopped at a cap of 76 GB, 5 s before the storm's cut, and the lab checks nothing before the end.
+The mistake was to stake four answers on one run.
+
+The same chain with 1,250 routers held every promise. Its p99 gap was 161 ms, owners agreed 3.9 s after the merge, and control took 18% of a link, or 35% with catch-up.
