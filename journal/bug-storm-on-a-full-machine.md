@@ -80,7 +80,7 @@ In the trial, 827 of 44,594 echoes showed a wait of over 20 ms, and 402 were alr
 Lost echoes were also reckoned from the time between stamps, so a daemon that skipped a look seemed to have lost one. They are now counted.
 The first version read such an echo as a wait of 5 ms. A reviewer saw that this raises the pace of a link that really is slow, so it now moves nothing.
 
-**That did not cure it.** With the first version, seeds 8101 to 8103 broke `roam_reached` 3,904, 1,154 and 94 times, against 0.4.0's 600, 1 and 0 ([the figures](../docs/benchmarks.md#a-storm-with-nat)).
+**That did not cure it.** With the first version, seeds 8101 to 8103 broke `roam_reached` 3,904, 1,154 and 94 times, against 0.4.0's 600, 1 and 0 ([the figures](figures-0.3.0-and-0.4.0.md#a-storm-with-nat)).
 Seed 7101 and the parent commit were not run again, so its gain alone is not known. In each run the first break was a phone that roamed at the cut, and then lost every packet to the internet.
 
 **It was the neighbour's daemon whose delay cut the pace.** [A later entry](late-daemons-in-a-storm.md) mends that and one more cause, and says what is left.
