@@ -163,9 +163,9 @@ void print_costs(std::ostream& out, const Scenario& scenario, const Verdict& ver
   print_share(out, "control share, steady", verdict.control_share.steady,
               scenario.name == "day" || scenario.name == "split" ? 0.05 : 0.15);
   print_share(out, "control share, worst", verdict.control_share.worst, 0.5);
-  // The target is 12 MB at 60,000 leases, and 1 MB more for each further 10,000.
+  // The target is 11 MB at 60,000 leases, and 1 MB more for each further 10,000.
   if (verdict.memory_mb)
-    megabytes("memory, max", verdict.memory_mb->max, std::max(12.0, 6 + scenario.phones.size() / 1e4));
+    megabytes("memory, max", verdict.memory_mb->max, std::max(11.0, 5 + scenario.phones.size() / 1e4));
   if (verdict.cpu_share) print_share(out, "CPU, max", verdict.cpu_share->max, 0.02);
   if (const auto& rate = verdict.service.instructions_per_s) {
     print_figure(out, "instructions a s, max", fmt::format("{:.1f} M", rate->max / 1e6),
@@ -175,7 +175,7 @@ void print_costs(std::ostream& out, const Scenario& scenario, const Verdict& ver
     print_figure(out, "slowed CPU, max", fmt::format("{:.1f}%", 100 * busy->max),
                  fmt::format("mean {:.1f}%", 100 * busy->mean));
   }
-  if (verdict.disk_mb_per_day) megabytes("flash a day, mean", verdict.disk_mb_per_day->mean, 50);
+  if (verdict.disk_mb_per_day) megabytes("flash a day, mean", verdict.disk_mb_per_day->mean, 25);
 }
 
 void print_violations(std::ostream& out, const Verdict& verdict) {
