@@ -172,3 +172,19 @@ At e5cf3b43: 25,000 of the full mix, 12,000 each of `--conflicts` and `--sleeper
 - **Load:** one seed in twelve has links of 50 to 300 ms or 200 kbit/s, and one in forty a crowd of up to 200. One in twenty
   shares a 6 Mbit/s channel, and one in twenty has routers that are 40 times slower.
 - **Phones:** a quarter are of each make. Three reconnections in ten are by DISCOVER.
+
+## 100,000 seeds on 0.5.0
+
+At 1b5e72a1, 144 of 100,000 seeds from `--first 420000000` failed. They were run once, and none is traced. No seed lost a lease or an address, or ended with tables that differ.
+
+| First break | Seeds | One of them |
+|---|---|---|
+| `connection_kept`: reset, since a packet left by another border | 54 | |
+| `connection_kept`: hung and was not ended, or was ended early | 24 | |
+| `no_long_loop`, 23 of them with plain routes. Those that were read were of packets for the internet, and lasted 1 to 1.7 s, but for one of 10 s. | 28 | 420004469; 420028140 |
+| `roam_reached` | 24 | |
+| `small_fragment`: a lease was not promoted, or a phone asked in vain | 12 | 420005268 |
+| `conflict_settled`: a loser was not deauthenticated; clones did not settle | 2 | 420067882; 420073519 |
+
+That is eight times the rate at 58bc622. The check of connections and the faults of borders are new since then, but they do not account for all of it.
+Two smaller batches just before shrank well: seed 411007885 is a reset among two routers, and 411008357 a hang among three.
