@@ -10,7 +10,7 @@ commits that it names. The [manual](../README.md#documentation) describes the pr
 | The table | [When to send a batch](batch-timing.md); [Multicast or unicast for batches](multicast-flooding.md); [Finding and moving the difference](catch-up.md); [A first start, with links that come up late](first-start.md); [The table's memory, and the time spent waiting for it](table-memory.md); [Every bound, read against a city](bounds-of-a-city.md); [A city's memory](a-citys-memory.md) |
 | Links and routes | [Why Babel is written here](babel-in-the-core.md); [Link cost](link-cost.md); [Failure detection against false alarms](failure-detection.md); [Repairing routes without seqno requests](local-repair.md); [What the slowest reroutes are made of](slowest-reroutes.md); [A default route that cannot loop](default-route.md); [A channel that never recovered](crowded-channel.md); [A ferry on one channel](probes-on-shared-air.md); [When phones fill a link](pacing.md); [Restarting without a gap](graceful-restart.md); [Letting releases mix](mixing-releases.md); [One wrapping, and its MTU](wrapping.md); [The list of borders, in place of an election](list-of-borders.md); [One border with 255 tunnels](many-tunnels.md); [What a crowd gets, what it could get, and where the next uplink goes](crowd-capacity.md); [Showing where the bandwidth runs out](link-load.md); [A network behind only some borders](networks-of-one-border.md); [Sharing a link by phone](sharing-by-phone.md); [Slowing downloads without loss](slowing-without-loss.md); [Choosing borders by load](borders-by-load.md); [Detours, and one entry for many routes](detours.md); [Late daemons in a storm](late-daemons-in-a-storm.md); [What fills the busiest link in a storm](control-in-a-storm.md) |
 | On Linux | [Netlink against BPF](forwarding-back-ends.md); [The kernel's routing lock](the-routing-lock.md); [The event loop: wake-ups are the cost](event-loop.md); [The daemon's fixed memory](daemon-size.md); [What Linux's Wi-Fi stack showed](real-radios.md); [Rate limits on the public side](access-guards.md); [Keeping phones off a router's own networks](confining-phones.md); [Running a district from one desk](operator.md); [Switches that are off by default](switches.md); [Forwarding in BPF, from end to end](forwarding-in-bpf.md); [The border owns its firewall](border-firewall.md); [Checking an uplink by a phone's path](checks-by-a-phones-path.md); [How a lamppost reaches the internet itself](outbound-addresses.md); [Keeping the stations of one radio apart](station-isolation.md); [Access interfaces as routers' own tools make them](access-bridges.md); [Switch to copies, keep keys out of it, and restore by command](hold-stage-restore.md); [`history` lists what was heard](history-lists-what-was-heard.md); [A firewall that outlasts `flush ruleset`](firewall-and-flush.md); [One kind of record for bans, orders and admissions](records.md); [Confining a phone until it accepts the terms](portal.md); [One command updates the district](updates.md); [Shutting out a stolen lamppost](stolen-lamppost.md); [Packages for OpenWrt](openwrt-packages.md); [A PPP link's old translations](bug-ppp-keeps-old-translations.md); [A slow start looked like a lost lease](bug-slow-start-looked-like-a-lost-lease.md); [Updates and revocation, tried by someone who did not write them](deployment-trial.md); [A quiet router sleeps from Hello to Hello](quiet-router.md); [The busiest router's memory](busiest-routers-memory.md); [What a small router pays before any phone comes](empty-buckets.md); [The control socket's requests](control-requests.md); [A district set up from the manual alone](trial-of-the-manual.md) |
-| The lab and the tests | [The simulator: exact at any thread count](simulator.md); [Running 1,200 daemons on one machine](procs-engine.md); [One run on several machines](several-machines.md); [A lab with full links, shared air and slow processors](loaded-lab.md); [How the lab decides that a promise held](promise-checks.md); [Checks that do not follow the router](strict-checks.md); [Cases and tests that were replaced](replaced-cases.md); [The explorer: stories, not single faults](explorer.md); [An independent check of the promises](independent-check.md); [The code against its specifications, and the lab against its own](specifications.md); [Fuzzing through a whole router](fuzzing.md); [Real networks in tests that leave nothing behind](test-rig.md); [A report that stays quick at 1,200 routers](html-report.md); [NAT in the lab](nat-in-the-lab.md); [Tests that are quick, and do not fail by chance](quick-and-steady-tests.md); [A record of real daemons after the redesign of leases and roaming](record-of-0.5.md); [Breaking the packet's path](breaking-the-packets-path.md); [Breaking the operator's tools](breaking-the-operators-tools.md); [The first full-size run with NAT](exits-at-full-size.md); [Connections that hung, with several borders](bug-connections-that-hung.md); [A far border, and a border's old run](bug-far-border-and-old-run.md); [A budget for the lab's probes](probe-budget.md); [Cities in the lab](cities.md); [System tests that failed by chance](bug-system-tests-that-failed-by-chance.md); [Keeping the lab punctual on a full machine](punctual-lab.md); [A city of real daemons on many machines](city-on-many-machines.md) |
+| The lab and the tests | [The simulator: exact at any thread count](simulator.md); [Running 1,200 daemons on one machine](procs-engine.md); [One run on several machines](several-machines.md); [A lab with full links, shared air and slow processors](loaded-lab.md); [How the lab decides that a promise held](promise-checks.md); [Checks that do not follow the router](strict-checks.md); [Cases and tests that were replaced](replaced-cases.md); [The explorer: stories, not single faults](explorer.md); [An independent check of the promises](independent-check.md); [The code against its specifications, and the lab against its own](specifications.md); [Fuzzing through a whole router](fuzzing.md); [Real networks in tests that leave nothing behind](test-rig.md); [A report that stays quick at 1,200 routers](html-report.md); [NAT in the lab](nat-in-the-lab.md); [Tests that are quick, and do not fail by chance](quick-and-steady-tests.md); [A record of real daemons after the redesign of leases and roaming](record-of-0.5.md); [Breaking the packet's path](breaking-the-packets-path.md); [Breaking the operator's tools](breaking-the-operators-tools.md); [The first full-size run with NAT](exits-at-full-size.md); [Connections that hung, with several borders](bug-connections-that-hung.md); [A far border, and a border's old run](bug-far-border-and-old-run.md); [A budget for the lab's probes](probe-budget.md); [Cities in the lab](cities.md); [System tests that failed by chance](bug-system-tests-that-failed-by-chance.md); [Keeping the lab punctual on a full machine](punctual-lab.md); [A city of real daemons on many machines](city-on-many-machines.md); [The last check of 0.5](last-check-of-0.5.md) |
 | Past figures | [The baseline](baseline.md); [Tuning babeld and BIRD](peers.md); [The figures of 0.2.0](figures-0.2.0.md); [What the new rules and the BPF path cost at full size](figures-after-the-bugs.md); [Beside babeld, BIRD and the baseline, before 0.5](peers-before-0.5.md); [Measuring batman-adv](batman-adv.md); [The figures of 0.3.0 and 0.4.0](figures-0.3.0-and-0.4.0.md); [The figures of 0.5.0](figures-0.5.0.md) |
 
 ## Bugs

@@ -40,3 +40,40 @@ Times are ms: p50 / p99 / p99.9 / max (samples). "inf" is 1e9, and "-" is no sam
 - `day` also: **merge_route_flaps 6** (target none); **catch_up_ms p50 7,097**, max 7,485 (5 samples; target p50 4,000); merge_ms max 581; merge_sync_ms max 1,128; 597 fades, no alarm.
 - A whole run of 0.5 takes 88 to 109 s longer than 0.4.0's. Which phase takes it was not recorded.
 - **Not run:** `arrivals` and `churn`. Idle cost: bench/router_cost.py has no idle phase, and needs builds with ghosts.patch.
+
+## `storm` and `rush`, at 78441a46
+
+32 cores of AMD EPYC (family 25, model 1), Linux 6.18.44. The host took 0.02 to 0.16%.
+
+| | storm 0.4.0 | storm 0.5 | storm 0.5 (unpaired) | rush 0.4.0 | rush 0.5 |
+|---|---|---|---|---|---|
+| seed | 23421 | 23421 | 23423 | 23422 | 23422 |
+| verdict (a daemon's wait for a core; limit 500 ms) | **VOID** (955.3) | **VOID** (986.7) | **VOID** (1024.3) | valid | valid |
+| broken | **roam_reached 659** | **roam_reached 6,203; connection_kept 5,701; address_kept 1** | **roam_reached 39; connection_kept 17** | none | none |
+| all_handover_ms (2,050) | 13.1 / 5437 / 6976.3 / inf | 15.4 / 5304.4 / inf / inf | 14.4 / 644.5 / 1579.4 / 4115.9 (2,048) | 12.4 / 50.5 / 303.1 / 317.8 | 16.7 / 78.8 / 372.6 / 404.3 |
+| hard_handover_ms | 210.5 / 6313.6 / inf / inf (401) | 123.2 / 7599.3 / inf / inf (400) | 50 / 1143.5 / 4115.9 / 4115.9 (423) | 181.8 / 317.8 / 317.8 / 317.8 (19) | 204.2 / 404.3 / 404.3 / 404.3 (19) |
+| reroute_ms | 220 / inf / inf / inf (71) | 200 / inf / inf / inf (71) | 240 / 1720 / 1720 / 1720 (82) | - | - |
+| roam_lost mean, max | 4.7, 108 | 6.1, 148 | 0.41, 35 | 0.47, 31 | 0.39, 22 |
+| roam_doubled mean, max | 1.5, 16 | 1.4, 17 | 2.1, 22 | 2.0, 22 | 1.8, 20 |
+| loop_ms max (loops; from roams) | 91.8 (1; 0) | 230.9 (5; 0) | - | - | 61 (1; **1**) |
+| download_stall_ms (1,341) | - | - | - | 159.3 / 555.5 / 987.6 / 2078.5 | 77.1 / 650.4 / 1645.4 / 2613.5 |
+| download_kbps min, mean, max (96) | - | - | - | 359.4, 873.2, 1445.6 | 168.7, 735.0, 1229.0 |
+| phone_download_kbps total, p50 (optimum 259,756, 2482.6) | - | - | - | 83,831, 844.4 | 70,563, 704.5 |
+| dhcp_ms | - | - | - | - | - |
+| lease_known_ms p50, max | 791.7, 1955.9 (38) | 673.8, 1933.2 (45) | 681.6, 1183.5 (39) | 912.6, 1354.6 (37) | 793.2, 1426.0 (41) |
+| cpu_share mean, max (%) | 0.87, 4.00 | 0.99, 5.61 | 0.95, 3.80 | 1.04, 3.07 | 1.30, 3.69 |
+| memory_mb mean, max | 11.9, 14.1 | 10.8, 15.7 | 10.8, 16.6 | 11.9, 13.3 | 10.9, 17.3 |
+| disk_mb_per_day mean, max | 96.6, 1164.4 | 56.1, 970.4 | 58.4, 1010.3 | 99.6, 1067.4 | 55.4, 827.7 |
+| control_share steady = worst (%) | 13.5 | 19.4 | 19.0 | 7.9 | 10.5 |
+| roams over 2 s; outages excused | 195; 222 | 476; 123 | 19; 36 | 0; 0 | 0; 0 |
+| cores: daemons, lab | 10.49, 6.13 | 11.90, 7.15 | 11.44, 6.71 | 12.44, 8.22 | 16.60, 8.55 |
+| lab's lag p99, max | 2.1, 10.2 | 2.3, 10.4 | 2.1, 43.7 | 1.9, 9.4 | 3.1, 10.6 |
+| warm-up s (its last progress line); whole run s | 118; 195 | 215; 318 | 215; 309 | 128; 215 | 210; 325 |
+
+- Only each run's first two violations came back, so **the address_kept break's text is lost, and its cause is unknown.** The first of each run:
+  - 23421, 0.4.0: "t=27.355 roam_reached: phone 37091 (100.66.162.14), at router 1090 since t=-35.939 (before that no router), lost every IPv4 packet to phone 24719 from t=25.355 to the last probe at t=28.835"
+  - 23421, 0.5: "t=27.198 roam_reached: phone 11724 (100.67.209.201), at router 1008 since t=24.305 (before that router 610), lost every IPv4 packet to the internet from t=25.198 until t=28.244"
+  - 23423, 0.5: "t=27.034 roam_reached: phone 21824 (100.67.105.63), at router 850 since t=-3.842 (before that no router), lost every IPv4 packet to the internet from t=25.034 until t=27.894"
+- connection_kept checks connections through NAT, so 0.4.0 has no count to compare.
+- Most of 0.5's longer run is its warm-up.
+- **Not run, for lack of time:** 0.4.0's storm 23423, a third storm (23424) and a second rush (23425).
