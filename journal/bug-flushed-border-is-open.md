@@ -27,8 +27,10 @@ That costs three more chains, not measured. While a border goes back to 0.5.0, i
 
 **A flow table** let opened hosts call phones in that state. With no daemon, they now pass only in the middle of a TCP connection, or in a flow that the border has recorded. Other offloaded datagrams are lost during a restart.
 
-**What is left.** IPv4 has no such rule, since the reverse-path filter of the LAN would meet it. So a filter of priority 1 leaves the LAN open to the uplink's subnet in that state.
-A lamppost's guard that root removes stays off until a daemon runs. On Linux 6.6, a `tcx` program could latch frames as another host's, but 0.5.0's `--clean` would leave it there.
+**IPv4 behind a filter of priority 1** left the LAN open to the uplink's subnet. It first got no such rule, since the LAN's reverse-path filter would meet it. But only an interface that forwards makes that test.
+So IPv4 has the rule while a filter comes first and no interface without a role forwards. `test_a_filter_before_the_latch_opens_no_lan_in_ipv4` failed without it. IPv4 from the uplink is now marked and unmarked too, which was not measured.
+
+**What is left.** A lamppost's guard that root removes stays off until a daemon runs. On Linux 6.6, a `tcx` program could latch frames as another host's, but 0.5.0's `--clean` would leave it there.
 
 **Cost.** One more program and two more rules for each packet from the uplink; not measured. The uplink gets a `clsact` queue, so a later `tc qdisc add dev wan0 ingress` fails, and such filters must go in that queue.
 

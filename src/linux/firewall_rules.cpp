@@ -85,7 +85,7 @@ Chains::Chains(const Settings& settings, const std::string& uplink, const Border
     check_sources_[0] = Prefix::of(stand_in_for(check_sources_[0].ipv4()), 32);
   chain("unlatch", &Chains::unlatch);
   chain("arriving", &Chains::arriving);
-  chain("mark_ipv6", &Chains::mark);
+  chain("mark_arriving", &Chains::mark);
   chain("unmark_forwarded", &Chains::unmark_forwarded);
   chain("unmark_input", &Chains::unmark_input);
   chain("clamp", &Chains::clamp);
@@ -156,23 +156,23 @@ void Chains::arriving() {
   }
 }
 
-// An uplink that is made anew has no latch until a daemon runs, yet forwards IPv6. So a routing rule bars its
-// packets while they have no mark. They have this one only between the operator's chains.
+// The latch misses packets behind another filter, and at an uplink that is made anew while no daemon runs. So
+// a routing rule bars them while they have no mark. They have this one only between the operator's chains.
 constexpr uint32_t kMarkInRouting = 0x74;
 
 void Chains::mark() {
   rule("type filter hook prerouting priority 2147483600");
-  rule("meta nfproto ipv6 iifname {uplink} meta mark 0 meta mark set {0}", kMarkInRouting);
+  rule("iifname {uplink} meta mark 0 meta mark set {0}", kMarkInRouting);
 }
 
 void Chains::unmark_forwarded() {
   rule("type filter hook forward priority -2147483600");
-  rule("meta mark {0} meta nfproto ipv6 iifname {uplink} meta mark set 0", kMarkInRouting);
+  rule("meta mark {0} iifname {uplink} meta mark set 0", kMarkInRouting);
 }
 
 void Chains::unmark_input() {
   rule("type filter hook input priority -2147483600");
-  rule("meta mark {0} meta nfproto ipv6 iifname {uplink} meta mark set 0", kMarkInRouting);
+  rule("meta mark {0} iifname {uplink} meta mark set 0", kMarkInRouting);
 }
 
 // It is last, since it judges the route that a packet has really been given, whatever marks and rules did.

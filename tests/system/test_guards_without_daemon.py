@@ -180,12 +180,16 @@ def test_a_lamppost_forwards_between_its_own_networks_once_the_operator_turns_th
     assert arrivals([Knock(host, phone, phone.address6())]) == []
 
 
+def filter_first(border: Router) -> None:
+    border.run("tc qdisc add dev wan0 ingress")
+    border.run("tc filter add dev wan0 parent ffff: prio 1 protocol all u32 match u32 0 0 flowid :1")
+
+
 def flushed_behind_a_filter(net: Network) -> tuple[Node, Node, Phone]:
     server, border, lamp = district(net)
     lan = add_lan6(net, border)
     ip(server, "route add fd00::/8 via 2001:db8:ffff::1", f"route add 192.168.1.0/24 via {PUBLIC}")
-    border.run("tc qdisc add dev wan0 ingress")
-    border.run("tc filter add dev wan0 parent ffff: prio 1 protocol all u32 match u32 0 0 flowid :1")
+    filter_first(border)
     phone = online_phone(net, border, lamp)
     holds_for("there is no fault", lambda: not border.ctl("status")["faults"], 1)
     wait_for("the daemon's filter", lambda: "uplink_in" in border.run("tc filter show dev wan0 parent ffff:"))
@@ -197,6 +201,22 @@ def flushed_behind_a_filter(net: Network) -> tuple[Node, Node, Phone]:
 def test_the_operators_filter_may_come_first_on_the_uplink(net: Network) -> None:
     server, lan, phone = flushed_behind_a_filter(net)
     assert arrivals([Knock(server, phone, phone.address6()), Knock(server, lan, LAN6)]) == []
+
+
+def test_a_filter_before_the_latch_opens_no_lan_in_ipv4(net: Network) -> None:
+    server, lan, _ = flushed_behind_a_filter(net)
+    assert not source_seen(server, lan, "192.168.1.53")
+
+
+def test_a_lan_that_the_operator_forwards_keeps_its_way_out_behind_such_a_filter(net: Network) -> None:
+    server, border, lamp = district(net)
+    lan = add_lan6(net, border)
+    ip(server, f"route add 192.168.1.0/24 via {PUBLIC}")
+    filter_first(border)
+    online_phone(net, border, lamp)
+    wait_for("the bar", lambda: "iif wan0" in border.run("ip -4 rule show priority 11601"))
+    border.run("sysctl net.ipv4.conf.lan0.forwarding=1 net.ipv4.conf.lan0.rp_filter=1")
+    wait_for("the LAN's packet", lambda: source_seen(lan, server, SERVER))
 
 
 def test_an_uplink_that_is_made_anew_at_a_flushed_border_with_no_daemon_reaches_no_lan(net: Network) -> None:

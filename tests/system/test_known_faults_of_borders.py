@@ -9,7 +9,6 @@ from rig.border import SERVER6
 from rig.open_bug import open_bug, the_bug
 from test_border_firewall import online_phone, source_seen
 from test_guards_fail_closed import district, heard
-from test_guards_without_daemon import flushed_behind_a_filter
 
 IPV6_RECVERR = 25
 
@@ -26,12 +25,6 @@ def test_a_routers_ports_stay_closed_if_its_guard_is_removed_while_no_daemon_run
     lamp.kill()
     lamp.run("tc qdisc delete dev br-guest clsact")
     assert not any(source_seen(phone, lamp, GATEWAY) for _ in range(5))
-
-
-@known("that filter keeps the latch off, and only IPv6 has a rule that stands in for it")
-def test_a_filter_before_the_latch_opens_no_lan_in_ipv4(net: Network) -> None:
-    server, lan, _ = flushed_behind_a_filter(net)
-    assert not source_seen(server, lan, "192.168.1.53")
 
 
 @open_bug("only a repeated SYN is answered")

@@ -93,6 +93,7 @@ InterfaceSetup::Outcome InterfaceSetup::look(const Wishes& wishes) {
   attempt(roles_.uplink, [&] { set_up_uplink(wishes.in_charge); });
   if (!roles_.uplink.empty()) attempt("all", [&] { set_up_tracking(); });
   list_other_links(wishes.inbound_from);
+  attempt("all", [&] { choose_bars(wishes.inbound_from); });
   for (InterfaceId id = 0; id < before.size(); ++id) {
     if (const Link* link = find(roles_.mesh[id]))
       attempt(link->name, [&] { outcome_.state.mesh[id] = set_up_mesh(*link, before[id]); });
@@ -239,13 +240,28 @@ void InterfaceSetup::list_other_links(const std::vector<std::string>& inbound_fr
     const Link* link = i < inbound_from.size() ? find(inbound_from[i]) : nullptr;
     publish(kernel_.programs.tables().inbound[i], link != nullptr ? link->index : 0);
   }
-  if (forwards_only_for_us_) outcome_.state.forwards_only_marked = roles_.uplink;
-  if (!roles_.uplink.empty() || !forwards_only_for_us_) return;
+}
+
+// Forwarding that the operator has turned on is left alone. A bar at the uplink would also fail the test of
+// its reverse path.
+void InterfaceSetup::choose_bars(const std::vector<std::string>& inbound_from) {
+  std::vector<std::string> others;
   for (const Link& link : state().links) {
-    const bool named = roles_.has(link.name) || std::ranges::count(inbound_from, link.name) != 0;
-    if (!named && link.bridge == 0 && link.name != kHubName && link.name != "lo")
-      outcome_.state.must_not_forward.push_back(link.name);
+    if (!roles_.has(link.name) && link.bridge == 0 && link.name != kHubName && link.name != "lo")
+      others.push_back(link.name);
   }
+  ForwardingBars& bars = outcome_.state.bars;
+  if (roles_.uplink.empty()) {
+    for (const std::string& name : inbound_from) std::erase(others, name);
+    if (forwards_only_for_us_) bars.all_ipv6 = others;
+    return;
+  }
+  if (forwards_only_for_us_) bars.unmarked_ipv6 = roles_.uplink;
+  const auto forwards_ipv4 = [&](const std::string& name) {
+    return undo_.sysctls().read("ipv4/conf/" + name + "/forwarding") != "0";
+  };
+  if (kernel_.programs.tables().latch_may_be_missed != 0 && std::ranges::none_of(others, forwards_ipv4))
+    bars.unmarked_ipv4 = roles_.uplink;
 }
 
 // An interface that cannot be guarded must carry no phone, and only one that is down carries none.

@@ -29,9 +29,7 @@ struct InterfaceState {
   int access = 0;
   AccessPorts beneath_access;
   std::vector<Prefix> outbound;  // the addresses, once the hub has them
-  // Those with no role on a lamppost that forwards IPv6 only because the daemon has turned that on.
-  std::vector<std::string> must_not_forward;
-  std::string forwards_only_marked;  // the uplink, on a border that does
+  ForwardingBars bars;
 };
 
 // Compares each interface with what its role needs, and changes what differs: the hub, filters, sysctls and
@@ -69,6 +67,7 @@ class InterfaceSetup {
   void guard_own_addresses();
   void list_mesh_links();
   void list_other_links(const std::vector<std::string>& inbound_from);
+  void choose_bars(const std::vector<std::string>& inbound_from);
   void guard(const Link& link, const std::function<bool()>& attach);
   void guard_access();
   void guard_port(const Link& port);

@@ -181,7 +181,7 @@ void Interfaces::follow(InterfaceState state, const Notices::Breaks& breaks) {
   const Link* access = find_link(state.links, roles_.access);
   kernel_.routes.set_access(access != nullptr && access->up ? state.access : 0);
   kernel_.routes.set_outbound(state.outbound);
-  kernel_.routes.forward_no_ipv6_from(state.must_not_forward, state.forwards_only_marked);
+  kernel_.routes.bar_forwarding(state.bars);
   // A socket that was bound to an interface is not bound to one that returns with its index.
   if (state_.access != 0 && breaks.vanished(state_.access)) {
     state_.access = 0;

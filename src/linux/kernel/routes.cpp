@@ -82,17 +82,18 @@ void Routes::lead_to_hub_from(const std::vector<Prefix>& networks) {
   replace(network_rules_, std::move(wanted));
 }
 
-void Routes::forward_no_ipv6_from(const std::vector<std::string>& names, const std::string& uplink) {
+void Routes::bar_forwarding(const ForwardingBars& bars) {
   std::vector<Rule> wanted;
-  wanted.reserve(names.size());
-  for (const std::string& name : names) wanted.push_back({{.v4 = false}, {.v4 = false}, name});
+  wanted.reserve(bars.all_ipv6.size());
+  for (const std::string& name : bars.all_ipv6) wanted.push_back({{.v4 = false}, {.v4 = false}, name});
   // Until then the firewall may be an earlier release's. No removal of another rule must fit this one.
-  if (in_charge_ && !uplink.empty())
-    wanted.push_back({.from{.v4 = false},
-                      .to{.v4 = false},
-                      .entrance = uplink,
-                      .priority = kPhonesPriority + 1,
-                      .unmarked = true});
+  for (const bool v4 : {false, true}) {
+    const std::string& uplink = v4 ? bars.unmarked_ipv4 : bars.unmarked_ipv6;
+    if (!in_charge_ || uplink.empty()) continue;
+    const Prefix all{.v4 = v4};
+    wanted.push_back(
+        {.from = all, .to = all, .entrance = uplink, .priority = kPhonesPriority + 1, .unmarked = true});
+  }
   replace(closing_rules_, std::move(wanted));
 }
 

@@ -10,6 +10,14 @@
 
 namespace tidemesh::os {
 
+// The interfaces whose packets routing rules keep from being forwarded. A border's firewall marks the
+// uplink's.
+struct ForwardingBars {
+  std::vector<std::string> all_ipv6;
+  std::string unmarked_ipv6;
+  std::string unmarked_ipv4;
+};
+
 // The device that the pool is routed to, and the neighbour that the kernel believes is behind it.
 inline constexpr const char* kHubName = "tidemesh0";
 inline constexpr Ipv6 kHubNeighbour{{0xfe, 0x80, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2}};
@@ -42,8 +50,7 @@ class Routes {
   void lead_to_hub_from(const std::string& name);
   // So do those from these IPv4 networks, and no longer those from the last call's.
   void lead_to_hub_from(const std::vector<Prefix>& networks);
-  // Nor from an `uplink`, unless a firewall has marked it.
-  void forward_no_ipv6_from(const std::vector<std::string>& names, const std::string& uplink);
+  void bar_forwarding(const ForwardingBars& bars);
 
   // Whether it is the pool or a part of it.
   bool in_pool(const Prefix& prefix) const;
