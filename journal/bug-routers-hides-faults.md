@@ -9,3 +9,5 @@
 **Cost.** A router makes up its `status` for each survey that it answers.
 
 **Test.** `test_the_list_of_routers_shows_a_fault`.
+
+**The first fix showed a fault only in an empty note,** as the tools tester (a model) found. So a district that had not run `enrol` showed none. It now follows any other note (`test_another_note_hides_no_fault`).

@@ -145,8 +145,8 @@ Row router_row(const Json& line) {
   if (line.at("state") == "up" && line.at("ready") != true)
     note = line.at("ready").is_null() ? "did not answer" : "catching up";
   if (note.empty() && !line.value("public_key", Json()).is_null()) note = "not enrolled";
-  if (const Json faults = line.value("faults", Json()); note.empty() && faults > 0)
-    note = "FAULT: see its status";
+  if (line.value("faults", Json()) > 0)
+    note += (note.empty() ? "" : "; ") + std::string("FAULT: see its status");
   const bool up = line.at("state") == "up";
   if (!up && line.at("since").is_null() && !line.at("last_seen").is_null())
     note = "was in reach at " + cell(line.at("last_seen"));

@@ -3,6 +3,7 @@
 from rig import BUILD, Network, Router, wait_for
 from rig.switching import tidemeshd
 from rig.tracing import traced
+from rig.updating import Desk
 
 
 def faults_of(router: Router) -> str:
@@ -47,6 +48,14 @@ def test_a_reload_syncs_the_files_that_it_takes(net: Network) -> None:
 def test_check_warns_of_a_portal_that_phones_would_ignore(net: Network) -> None:
     router, _ = net.line(2, portal="http://portal.example/api")
     assert "HTTPS" in router.attempt(*router.program, "--config", router.configure(), "--check").stderr
+
+
+def test_another_note_hides_no_fault(net: Network, desk: Desk) -> None:
+    router, _ = net.line(2, operator_key=desk.key)
+    net.start(router)
+    router.configure(history_days=30)
+    tidemeshd(router, "--reload")
+    assert "not enrolled; FAULT" in router.run(BUILD / "tidemeshctl", "routers")
 
 
 def test_the_list_of_routers_shows_a_fault(net: Network) -> None:
