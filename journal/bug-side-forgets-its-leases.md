@@ -20,7 +20,17 @@
 published, which at 64 a second left 290 of 800 waiting. Those now go first, and a small side publishes faster.
 
 **A router with no fresh copy** was ready with 64 of 23,919 leases, as the record's tester (a model) showed: its neighbours' word covers only their logs. It now fetches the rest by the audit first
-(`LitSide.IsNotReadyWhereItLacks…`). To wait in case any neighbour had a copy made `SlowReturnOfPower` miss its 5 s by 0.7 s, so it waits only on their word. By reading, a router can still be early if it is the third such in a row, or if its copy is only a little stale, or the logs are too empty to show that.
+(`LitSideWithOneSoundCopy.*`). To wait in case any neighbour had a copy made `SlowReturnOfPower` miss its 5 s by 0.7 s, so it waits only on their word.
+
+That left three ways to be ready early, which a model found by reading and then showed in those tests.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A copy that is a little stale | Nothing at the router shows that. | Each copy names its latest stamp, and word of the newest spreads. |
+| Several routers in a row with no copy | Those that waited fell silent, so as not to wait for each other. | Each asks only its next hop toward the newest copy, which cannot loop. |
+| A fade during the fetch | 0.6 s of silence ended it. | It ends when the tables agree, or on word that the logs have all. Silence must last 4.5 s. |
+
+Word that expires by itself lost by reasoning: each hop's delay lengthens it, so it can circle for ever. The cost is 14 bytes in each write, and a start that is up to 4.5 s later if the newest copy's router dies during it.
 
 **Leads that were not followed,** from the same tester's reading. A router that was off until its era is forgotten, and has no clock, could publish a table of dead leases. A late disk's copy is dropped if it is read before the lease file.
 

@@ -14,14 +14,23 @@
 - The old mask only for old leases needs a field in every claim.
 - A location that carries its own life costs bytes at every roam, and 0.5.0 would drop them.
 
-**What is left.** A router that starts takes the former pools from those before it on the ring, in place of its own, so that an old disk changes no mask. New routers give the wide mask until they meet the district.
-Two that met each other first kept it, as the tester of this fix (a model) showed, and now learn when they join. By reading, ten or more that form a district of their own still keep it, and restarts can spread it.
+**What is left.** New routers give the wide mask until they meet the district, and so do those that only routers of 0.5.0 join to it.
 An empty `dns` closes at once, which leaves the operator a way to do so. A portal's old address is closed at once too: a captive phone is redirected to the new one.
 
-**Cost.** An entry of 12 bytes in the lease file, one for each resolver, and two bytes in a `Welcome`.
+**Cost.** An entry of 12 bytes in the lease file, one for each resolver, and a message a minute to each neighbour once a pool has grown.
 
-## Open: spares bring their own former pool
+## Spares bring their own former pool
 
 A tester (a model) ran two spares with a /24, gave them a district's /22, and linked them to its three routers. All five then gave a resident a /24. Before 221e10ef only the spares did, and under 0.5.0 none.
-By reading, both sides count as joining while each knows under ten routers, so the one with no former sizes takes the other's. Letting only a router that has acknowledged no lease count so was not tried.
-`SparesThatOnceHadASmallerPoolChangeNoMask` is expected to fail.
+Both sides counted as joining while each knew under ten routers, so the one with no former sizes took the other's. Ten or more new routers never counted so, and kept the wide mask.
+
+**Fix.** No router guesses who is joining. Neighbours tell each other their sizes, with a weight: the records in the table times the routers in reach, or at a start those in the lease file. The heavier sizes spread.
+A weight at most doubles in 5 s, since the merge itself gives both sides the same table.
+
+| Weight | Why it lost, by reasoning |
+|---|---|
+| Whether a router has ever acknowledged a lease | One test phone on the bench makes a tie. |
+| The number of routers | Eleven spares would beat a district of three. |
+| A saved count of ACKs | A router that once started with a mistyped pool would weigh as much as its district. |
+
+Phones of the lighter side do get another mask, as one side's must. `Spares.*` has two and eleven spares, each way round, and a first meeting after a blackout.

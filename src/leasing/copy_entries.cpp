@@ -13,6 +13,8 @@ using table::Claim;
 // With every number at its widest.
 constexpr size_t kLargestClaim = 56;
 constexpr uint8_t kNarrowestPool = 30;
+// In place of a pool's name.
+constexpr uint32_t kNewestEntry = 0;
 
 // Addresses are written as offsets into the pool, and no two pools have the same middle.
 uint32_t name_of(const Pool& pool) { return pool.at(pool.size() / 2).value; }
@@ -51,6 +53,19 @@ void write_copies(Writer& file, std::span<const Claim> records, const Context& c
     writer.finish();
     store::write_entry(file, entry.bytes());
   }
+}
+
+void write_newest(Writer& file, table::Stamp newest) {
+  store::write_entry(file, Writer().u32(kNewestEntry).u32(newest).bytes());
+}
+
+table::Stamp read_newest(Bytes file) {
+  const std::vector<Bytes> entries = store::read(file).entries;
+  for (const Bytes entry : boost::adaptors::reverse(entries)) {
+    Reader in(entry);
+    if (in.u32() == kNewestEntry) return in.u32();
+  }
+  return entries.empty() ? 0 : 1;
 }
 
 void read_copies(Bytes file, const Context& context, const std::function<void(const Claim&)>& visit) {

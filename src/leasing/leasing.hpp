@@ -40,7 +40,7 @@ class Leasing final : ownership::Environment {
 
   void on_caught_up();
   TableCopy::Found read_copy();
-  bool holds_copy() const { return copy_.holds_more(); }
+  const TableCopy& copy() const { return copy_; }
   void on_ready();
   // The router has been called this much later than it asked to be.
   void on_late(Duration late);

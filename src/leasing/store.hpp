@@ -59,6 +59,7 @@ class Store {
   // files have none.
   std::optional<uint32_t> agreed_size() const { return agreed_size_; }
   const std::string& error() const { return error_; }
+  size_t size() const { return kept_.size(); }
   bool keeps(const Claim& record) const { return kept_.contains(record.name()); }
   // A claim on the address is waiting for its sync.
   bool saving(Ipv4 address) const;

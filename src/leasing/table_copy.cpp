@@ -1,6 +1,5 @@
 #include "leasing/table_copy.hpp"
 
-#include "leasing/copy_entries.hpp"
 #include "store/log.hpp"
 
 namespace tidemesh::leasing {
@@ -28,16 +27,16 @@ TableCopy::TableCopy(Context& context, table::Table& table, const table::Readine
 
 TableCopy::Found TableCopy::read(Ipv4 own_seat, size_t routers) {
   published_at_once_ = std::max(kLeastPublished, kPublishedBySide / routers);
-  if (file_ == nullptr || std::exchange(own_seat_, own_seat)) return Found::enough;
+  if (file_ == nullptr || std::exchange(own_seat_, own_seat)) return Found::no_blackout;
   const size_t logged = table_.claims().size();
   size_t recalled = 0;
   table_.claims().for_each(
       [&](const Claim& record) { recalled += record.recalled() && !record.yields() ? 1 : 0; });
   const size_t shared = take_in(std::exchange(unread_, {})) + take_in(file_->take());
   write_soon();
-  const size_t few = logged / 8;
+  if (8 * recalled < logged) return Found::no_blackout;
   const bool empty = shared == 0 && unpublished_.empty();
-  return recalled >= few && (empty || shared + few < logged) ? Found::stale : Found::enough;
+  return empty || shared + logged / 8 < logged ? Found::scant : Found::sound;
 }
 
 void TableCopy::write_afresh() {
@@ -73,6 +72,7 @@ size_t TableCopy::take_in(Bytes file) {
 
 // A router that has no copy gets only what is in a log.
 void TableCopy::publish_some() {
+  if (unpublished_.empty()) return unpublished_.shrink_to_fit();
   for (size_t count = 0; count < published_at_once_ && !unpublished_.empty() && readiness_.settled();) {
     const Claim record = dated(unpublished_.front(), table_.clock());
     unpublished_.pop_front();
@@ -81,7 +81,6 @@ void TableCopy::publish_some() {
     table_.publish(record);
     ++count;
   }
-  if (unpublished_.empty()) return unpublished_.shrink_to_fit();
   context_.after(publish_timer_, kPublishEvery, [this] { publish_some(); });
 }
 
@@ -116,10 +115,11 @@ void TableCopy::write() {
       write_copies(file, std::exchange(records, {}), context_, table_.clock());
     records.push_back(record);
     ++written_;
+    newest_ = std::max({newest_, record.renewed, record.ended_at});
   };
   if (replace) {
     store::write_header(file);
-    written_ = 0;
+    written_ = newest_ = 0;
     table_.claims().for_each(
         [&](const Claim& record) { changed_.set(context_.settings.pool.index(record.address)); });
   }
@@ -127,6 +127,7 @@ void TableCopy::write() {
     std::ranges::for_each(table_.claims().at(context_.settings.pool.at(index)), add);
   changed_.reset();
   write_copies(file, records, context_, table_.clock());
+  write_newest(file, newest_);
 
   store_.note_eras();
   file_->write(file.bytes(), replace);

@@ -4,8 +4,9 @@
 #include <deque>
 
 #include "base/token_bucket.hpp"
+#include "leasing/copy_entries.hpp"
 #include "leasing/store.hpp"
-#include "table/readiness.hpp"
+#include "table/copy_watch.hpp"
 
 namespace tidemesh::leasing {
 
@@ -15,13 +16,14 @@ class TableCopy {
  public:
   TableCopy(Context& context, table::Table& table, const table::Readiness& readiness, Store& store);
 
-  // A stale copy lacks much of what the lease files brought after a blackout, and so what others' copies add.
-  enum class Found : uint8_t { enough, stale };
+  using Found = table::CopyWatch::Found;
   // Only the first call counts. The lease files in reach have been heard, and the copy adds what they lacked.
   // `own_seat` is the first address of this router's arc, and it is one of `routers` in reach.
   Found read(Ipv4 own_seat, size_t routers);
-  // Than the logs, perhaps.
-  bool holds_more() const { return !unread_.empty() || !unpublished_.empty(); }
+  // Than its neighbours' logs, perhaps.
+  bool holds_more() const { return !unread_.empty() || publish_timer_.due() != kNever; }
+  // The latest stamp of any record that it has been given.
+  table::Stamp newest() const { return newest_; }
   // The disk may be another.
   void write_afresh();
   void on_claim_merged(const Claim& record);
@@ -42,6 +44,7 @@ class TableCopy {
   TableFile* const file_;         // a shell may have none
   std::optional<Ipv4> own_seat_;  // once the router has been ready
   Buffer unread_ = file_ != nullptr ? file_->take() : Buffer();
+  table::Stamp newest_ = read_newest(unread_);
   Addresses changed_;
   size_t written_ = 0;  // records in the file
   size_t published_at_once_ = 0;

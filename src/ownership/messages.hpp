@@ -101,8 +101,7 @@ struct Welcome {
   uint32_t successor = 0;        // the router that ends the arc, which an empty disk has forgotten
   std::vector<Reservation> reserved;
   std::optional<uint32_t> former_owner;  // out of reach, and had the arc if the newcomer has never run before
-  std::optional<uint32_t> former_sizes;  // of the pool, unless the sender is new too
-  auto fields() { return std::tie(offset, next, successor, reserved, former_owner, former_sizes); }
+  auto fields() { return std::tie(offset, next, successor, reserved, former_owner); }
 };
 
 using Message = std::variant<Borrow, Loan, GiveBack, Introduce, Welcome, Recall, Unused>;

@@ -3,6 +3,7 @@
 #include "admin/admin.hpp"
 #include "exits/balancer.hpp"
 #include "leasing/leasing.hpp"
+#include "leasing/masks.hpp"
 #include "mesh/borders.hpp"
 #include "mesh/namesakes.hpp"
 #include "roaming/followers.hpp"
@@ -46,6 +47,7 @@ class Router::Parts final : babel::Speaker::Listener,
   table::Eras eras{context, table, flood, mesh};
 
   leasing::Store store;
+  leasing::Masks masks{context, table, flood, mesh, store};
   leasing::Quorum quorum;
   leasing::Witness witness;
   leasing::Conflicts conflicts;
@@ -74,6 +76,7 @@ class Router::Parts final : babel::Speaker::Listener,
   void on_session_opened(NeighbourId neighbour) override {
     flood.on_session_opened(neighbour);
     eras.tell(neighbour);
+    masks.tell(neighbour);
   }
   void on_session_synced(NeighbourId neighbour) override {
     disputes.on_session_synced(neighbour);
@@ -87,6 +90,7 @@ class Router::Parts final : babel::Speaker::Listener,
     flood.on_session_resumed(neighbour);
     audit.compare_with(neighbour);
     eras.tell(neighbour);
+    masks.tell(neighbour);
   }
   void on_neighbour_restarted(NeighbourId neighbour) override { flood.review(neighbour); }
   void on_session_closed(NeighbourId neighbour) override;

@@ -19,7 +19,8 @@ Audit::Audit(Context& context, Table& table, const Flood& flood, const Readiness
       flood_(flood),
       readiness_(readiness),
       mesh_(mesh),
-      comparison_(context, table, flood, readiness, mesh),
+      copies_(context, flood, readiness, mesh),
+      comparison_(context, table, flood, readiness, copies_, mesh),
       next_digest_(context.now + kDigestInterval),
       turn_(context.random.next()) {}
 
@@ -82,8 +83,9 @@ void Audit::on_message(NeighbourId neighbour, const Suspects& suspects) {
     const bool lasts = in.ok() && record.until - kRest > context_.now + kSuspectWait;
     if (!lasts) continue;
     // The routers whose copies have it will publish it.
-    if (comparison_.fetching() && record.recalled() && table_.take_early(record)) {
-      comparison_.on_fetched();
+    if (copies_.fetching() && record.recalled() && table_.take_early(record)) {
+      copies_.on_fetched();
+      comparison_.begin(neighbour);
     } else if (await({record, neighbour}, kSuspectWait)) {
       comparison_.put_off(neighbour, kSuspectWait);
     }
@@ -107,7 +109,7 @@ Time Audit::poll() {
   if (take_chore(context_.now, next_digest_, kDigestInterval) && readiness_.settled() &&
       !flood_.neighbours().empty())
     send_digest();
-  return std::min({next_digest_, publish_overdue(), poll_answers(), comparison_.poll()});
+  return std::min({next_digest_, publish_overdue(), poll_answers(), copies_.poll(), comparison_.poll()});
 }
 
 }  // namespace tidemesh::table

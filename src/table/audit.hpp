@@ -14,15 +14,17 @@ class Audit {
   void expect(const Claim& record, Duration wait) { await({record}, wait); }
   // Its link has come up, and may join two fragments.
   void compare_with(NeighbourId neighbour) { comparison_.begin(neighbour); }
-  // After a blackout, the neighbours may hold claims from their copies that no log has yet.
-  void fetch_copies() { comparison_.fetch(); }
-  bool fetching_copies() const { return comparison_.fetching(); }
+  CopyWatch& copies() { return copies_; }
   Time poll();
 
-  using Message = std::variant<Digest, Suspects, AskSums, Sums>;
+  using Message = std::variant<Digest, Suspects, AskSums, Sums, CopyWord>;
   void on_message(NeighbourId neighbour, const Digest& digest);
   void on_message(NeighbourId neighbour, const Suspects& suspects);
-  void on_message(NeighbourId neighbour, const auto& of_sums) { comparison_.on_message(neighbour, of_sums); }
+  void on_message(NeighbourId neighbour, const AskSums& ask) {
+    comparison_.on_message(neighbour, ask, owed_.contains(neighbour));
+  }
+  void on_message(NeighbourId neighbour, const Sums& sums) { comparison_.on_message(neighbour, sums); }
+  void on_message(NeighbourId neighbour, const CopyWord& word) { copies_.on_message(neighbour, word); }
 
  private:
   struct Expected {
@@ -45,6 +47,7 @@ class Audit {
   const Flood& flood_;
   const Readiness& readiness_;
   mesh::Mesh& mesh_;
+  CopyWatch copies_;
   Comparison comparison_;
   std::multimap<Time, Expected> expected_;  // at most kMaxExpected
   std::map<NeighbourId, Owed> owed_;

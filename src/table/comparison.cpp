@@ -9,7 +9,6 @@ constexpr Duration kAskAgain = 500ms;
 constexpr Duration kBetweenRounds = 1s;
 // A start is waiting, so a fetch asks more often.
 constexpr Duration kFetchAgain = 150ms;
-constexpr Duration kFetchPatience = 4 * kFetchAgain;
 // A router of 0.5.0 never answers. The audit's own digests go on, and begin this again if they find anything.
 constexpr unsigned kMostUnanswered = 40;
 // What still differs then is only the neighbour's to mend.
@@ -26,21 +25,8 @@ void Comparison::begin(NeighbourId neighbour) {
 
 void Comparison::put_off(NeighbourId neighbour, Duration wait) {
   const auto found = under_way_.find(neighbour);
-  if (found != under_way_.end() && found->second.compared == 0) found->second.due = context_.now + wait;
-}
-
-void Comparison::fetch() {
-  if (!copies_near_) return;
-  under_way_.clear();
-  for (const NeighbourId neighbour : flood_.neighbours()) {
-    begin(neighbour);
-    await_answer(neighbour);
-  }
-}
-
-void Comparison::await_answer(NeighbourId neighbour) {
-  awaited_until_ =
-      std::max(awaited_until_, context_.now + kFetchPatience + mesh_.direct_timeout(neighbour, 0));
+  if (found != under_way_.end() && found->second.compared == 0 && !found->second.fetching)
+    found->second.due = context_.now + wait;
 }
 
 bool Comparison::fetches(NeighbourId neighbour) const {
@@ -48,34 +34,28 @@ bool Comparison::fetches(NeighbourId neighbour) const {
   return found != fetches_until_.end() && context_.now < found->second;
 }
 
-void Comparison::on_fetched() { fruitful_until_ = context_.now + 3 * kBetweenRounds; }
-
 bool Comparison::logs_are_in(NeighbourId neighbour) const {
   return !readiness_.catching_up() && flood_.claims_apart(neighbour) <= kSliceRecords;
 }
 
-void Comparison::on_message(NeighbourId neighbour, const AskSums& ask) {
+void Comparison::on_message(NeighbourId neighbour, const AskSums& ask, bool owed) {
   if (!Slice{ask.first, ask.slices}.well_formed()) return context_.count("malformed_messages");
   Sums answer{ask.first, ask.slices};
-  if (!readiness_.ready()) {
-    // Two routers that have nothing to give must not wait for each other.
-    if (ask.starting && (!fetching() || context_.now < fruitful_until_))
-      mesh_.send_bulk(neighbour, encode(answer));
+  if (ask.starting) {
+    if (copies_.all_in_logs()) return mesh_.send_bulk(neighbour, encode(CopyWord{}));
+    fetches_until_[neighbour] = context_.now + 3 * kBetweenRounds;
+    // So sums also say that all of the last round has been sent.
+    if (!copies_.has_all() || (owed && ask.first == 0)) return mesh_.send_bulk(neighbour, encode(answer));
+  } else if (!logs_are_in(neighbour)) {
     return;
   }
-  if (ask.starting) fetches_until_[neighbour] = context_.now + 3 * kBetweenRounds;
-  if (!ask.starting && !logs_are_in(neighbour)) return;
   for (uint32_t number = ask.first; number < end_of_sums({ask.first, ask.slices}); ++number)
     answer.sums.push_back(sum_of(table_.claims(), {number, ask.slices}, context_.now));
   mesh_.send_bulk(neighbour, encode(answer));
 }
 
 void Comparison::on_message(NeighbourId neighbour, const Sums& sums) {
-  if (sums.slices == 0) {
-    copies_near_ = !readiness_.ready();
-    return;
-  }
-  if (fetching()) await_answer(neighbour);
+  if (neighbour == copies_.source()) copies_.on_source_heard(neighbour);
   if (sums.sums.empty()) return;
   const Slice first{sums.first, sums.slices};
   if (!first.well_formed() || sums.sums.size() != end_of_sums(first) - first.number)
@@ -104,38 +84,33 @@ void Comparison::step(NeighbourId neighbour, Progress& progress) {
     mesh_.send_bulk(neighbour,
                     encode(digest_of(table_.claims(), {progress.digested++, count}, context_.now)));
   } else if (progress.compared < count) {
-    mesh_.send_bulk(neighbour, encode(AskSums{progress.compared, count, fetching()}));
-    progress.due =
-        context_.now + std::max(fetching() ? kFetchAgain : kAskAgain, mesh_.direct_timeout(neighbour, 0));
+    mesh_.send_bulk(neighbour, encode(AskSums{progress.compared, count, progress.fetching}));
+    progress.due = context_.now +
+                   std::max(progress.fetching ? kFetchAgain : kAskAgain, mesh_.direct_timeout(neighbour, 0));
     ++progress.unanswered;
   } else {
     progress.compared = progress.digested = 0;
     progress.rounds = unmatched.none() ? kMostRoundsInVain : progress.rounds + 1;
-    if (unmatched.none()) awaited_until_ = fruitful_until_ = Time::min();
-    progress.due = context_.now + kBetweenRounds + mesh_.direct_timeout(neighbour, 0);
+    progress.due =
+        context_.now + (progress.fetching ? 0s : kBetweenRounds) + mesh_.direct_timeout(neighbour, 0);
   }
 }
 
-// Routers that are starting pass the word on. Where none hears it, none waits.
-Time Comparison::tell_of_copies() {
-  copies_near_ = copies_near_ && !readiness_.ready();
-  if (!copies_near_ && !readiness_.holds_copy()) return kNever;
-  if (context_.now < next_word_) return next_word_;
-  for (const NeighbourId neighbour : flood_.neighbours())
-    mesh_.send_bulk(neighbour, encode(Sums{.slices = 0}));
-  return next_word_ = context_.now + kAskAgain;
-}
-
 Time Comparison::poll() {
+  if (const auto source = copies_.source()) {
+    if (!under_way_.contains(*source)) begin(*source);
+    if (under_way_.at(*source).rounds >= kMostRoundsInVain) copies_.end_fetch();
+  }
   std::erase_if(under_way_, [&](const auto& entry) {
     return entry.second.rounds >= kMostRoundsInVain || entry.second.unanswered > kMostUnanswered ||
            std::ranges::count(flood_.neighbours(), entry.first) == 0;
   });
-  Time next = tell_of_copies();
+  Time next = kNever;
   for (auto& [neighbour, progress] : under_way_) {
-    if (progress.due <= context_.now)
+    const bool fetching = neighbour == copies_.source();
+    if (std::exchange(progress.fetching, fetching) != fetching || progress.due <= context_.now)
       progress.due =
-          fetching() || logs_are_in(neighbour) ? mesh_.bulk_ready_at(neighbour) : context_.now + kAskAgain;
+          fetching || logs_are_in(neighbour) ? mesh_.bulk_ready_at(neighbour) : context_.now + kAskAgain;
     if (progress.due <= context_.now) step(neighbour, progress);
     next = std::min(next, std::max(progress.due, context_.now));
   }

@@ -1,27 +1,12 @@
 #include "table/eras.hpp"
 
 namespace tidemesh::table {
-namespace {
 
-constexpr Duration kFirstRepeat = 250ms;
-constexpr Duration kLongestGap = 1min;
-
-}  // namespace
-
-void Eras::tell_all() {
-  for (const NeighbourId neighbour : flood_.neighbours()) tell(neighbour);
-}
-
-void Eras::tell_after(NeighbourId neighbour, Duration wait) {
-  if (table_.clock().former_eras().empty()) return;
-  context_.after(timers_[neighbour], wait, [=, this] {
-    if (std::ranges::count(flood_.neighbours(), neighbour) == 0) return;
-    FormerEras message;
-    for (const Clock::FormerEra& former : table_.clock().former_eras())
-      message.items.push_back({former.left, former.era, context_.now - former.epoch});
-    mesh_.send_bulk(neighbour, encode(message));
-    tell_after(neighbour, std::clamp(4 * wait, kFirstRepeat, kLongestGap));
-  });
+Buffer Eras::compose() const {
+  FormerEras message;
+  for (const Clock::FormerEra& former : table_.clock().former_eras())
+    message.items.push_back({former.left, former.era, context_.now - former.epoch});
+  return message.items.empty() ? Buffer() : encode(message);
 }
 
 void Eras::on_message(NeighbourId /*neighbour*/, const FormerEras& message) {

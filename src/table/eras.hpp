@@ -1,9 +1,7 @@
 #pragma once
 
-#include <map>
-
 #include "core/messages.hpp"
-#include "table/flood.hpp"
+#include "table/reminders.hpp"
 
 namespace tidemesh::table {
 
@@ -20,26 +18,24 @@ struct FormerEras {
 };
 
 // Tells the neighbours of the eras that the district has left, so that any router can date a disk that was
-// off at the time. The message may be lost, so it is repeated, ever more seldom.
+// off at the time.
 class Eras {
  public:
   Eras(Context& context, Table& table, const Flood& flood, mesh::Mesh& mesh)
-      : context_(context), table_(table), flood_(flood), mesh_(mesh) {}
+      : context_(context), table_(table), reminders_(context, flood, mesh, [this] { return compose(); }) {}
 
-  void tell(NeighbourId neighbour) { tell_after(neighbour, 0s); }
-  void tell_all();
+  void tell(NeighbourId neighbour) { reminders_.tell(neighbour); }
+  void tell_all() { reminders_.tell_all(); }
 
   using Message = std::variant<FormerEras>;
   void on_message(NeighbourId neighbour, const FormerEras& message);
 
  private:
-  void tell_after(NeighbourId neighbour, Duration wait);
+  Buffer compose() const;
 
   Context& context_;
   Table& table_;
-  const Flood& flood_;
-  mesh::Mesh& mesh_;
-  std::map<NeighbourId, Timer> timers_;  // one at most for each neighbour
+  Reminders reminders_;
 };
 
 }  // namespace tidemesh::table

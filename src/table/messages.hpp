@@ -87,9 +87,18 @@ struct AskSums {
 struct Sums {
   static constexpr Topic kTopic = Topic::sums;
   uint32_t first = 0;
-  uint32_t slices = 1;         // 0, unasked, if a copy of the table nearby may have claims that no log has
+  uint32_t slices = 1;
   std::vector<uint32_t> sums;  // of the slices from the first on; none if the sender is not ready yet
   auto fields() { return std::tie(first, slices, sums); }
+};
+
+// That router holds claims from the table's copies, which may be in no log.
+struct CopyWord {
+  static constexpr Topic kTopic = Topic::copy_word;
+  uint32_t newest = 0;  // their latest stamp; 0 says that the sender's logs have all that it has
+  RouterId holder;
+  auto fields() { return std::tie(newest, holder); }
+  auto operator<=>(const CopyWord&) const = default;
 };
 
 struct Suspects {

@@ -10,8 +10,6 @@ constexpr Duration kLateLinksUp = 3500ms;
 constexpr Duration kListening = 3500ms;
 // A router that has stalled still runs for this long.
 constexpr Duration kLeastListening = 2500ms;
-// Routers that were in reach may be behind a fade, with leases that this one lacks.
-constexpr Duration kLongestFade = 4s;
 // One router that never finishes must not keep a district from starting.
 constexpr Duration kLongestWait = 3min;
 constexpr Duration kLookAgain = 100ms;

@@ -11,6 +11,9 @@ namespace tidemesh::table {
 // table is what their disks hold, and each says when it has published its own. Silence proves neither.
 class Readiness {
  public:
+  // Routers that were in reach may be behind a fade, with leases that this one lacks.
+  static constexpr Duration kLongestFade = 4s;
+
   Readiness(Context& context, Flood& flood, const CatchUp& catch_up, const Formation& formation)
       : context_(context), flood_(flood), catch_up_(catch_up), formation_(formation), since_(context.now) {}
 
@@ -30,8 +33,6 @@ class Readiness {
   void expect(size_t routers) { expected_ = std::max(expected_, routers); }
   // Asked last, when all the logs are in. What the table's copies add is in none of them.
   std::function<bool()> awaits_copies = [] { return false; };
-  // This router's own copy is still to be read, or to be published.
-  std::function<bool()> holds_copy = [] { return false; };
   void on_paused();
   // Silence says nothing of the time for which the router did not run.
   void on_stalled(Duration stall) { stalled_ += stall; }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "babel/wire.hpp"
+#include "leasing/masks.hpp"
 #include "support/phone_frames.hpp"
 #include "table/bits.hpp"
 #include "table/messages.hpp"
@@ -94,6 +95,14 @@ Buffer request(uint16_t number, uint32_t index) {
 
 Buffer arrive(uint16_t number, uint32_t index) { return arp(1, phone(number), address(index), kGateway); }
 
+Buffer packet_of(Bytes message) {
+  Writer body;
+  babel::write_message(body, message);
+  Writer packet;
+  babel::write_header(packet, body.size());
+  return packet.put(body.bytes()).take();
+}
+
 // Only a far larger merge than this story's would send one. It names an address, and has a claim on it.
 Buffer disputed(uint32_t index) {
   Writer claims;
@@ -103,11 +112,7 @@ Buffer disputed(uint32_t index) {
   bits.put(phone(23).number(), 48);
   bits.put(0, 12);
   bits.finish();
-  Writer body;
-  babel::write_message(body, encode(table::Disputed{1, Buffer{0x57}, claims.bytes()}));
-  Writer packet;
-  babel::write_header(packet, body.size());
-  return packet.put(body.bytes()).take();
+  return packet_of(encode(table::Disputed{1, Buffer{0x57}, claims.bytes()}));
 }
 
 void talk_with_borders(Mesh& mesh) {
@@ -206,6 +211,10 @@ Recording record(Mode mode) {
   mesh.apply(0, {.kind = Step::Kind::unicast, .who = 3, .bytes = disputed(21)});
   if (mode != Mode::authenticated)
     mesh.run_until(1, [](const Router& router) { return !router.leases(phone(23)).empty(); });
+
+  // What a neighbour says once the pool has grown, and after a blackout.
+  for (const Buffer& message : {encode(leasing::FormerSizes{9999, 64}), encode(table::CopyWord{9, {1}})})
+    mesh.apply(0, {.kind = Step::Kind::unicast, .who = 3, .bytes = packet_of(message)});
 
   // One MAC address at two routers at once, and then a neighbour's clean stop.
   for (int round = 0; round < 6; ++round) {

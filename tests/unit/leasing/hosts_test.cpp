@@ -143,17 +143,61 @@ TEST_F(LitSide, PassesThemOnToARouterWithAnEmptyDisk) {
   EXPECT_EQ(held_at(9), walkers.size());
 }
 
-TEST_F(LitSide, IsNotReadyWhereItLacksWhatOnlyTheNeighboursCopiesHave) {
-  for (uint16_t number = 151; number <= 3000; ++number)
-    walkers.push_back(&join(number, address(number * 20 + 1), 0));
-  run(6s);
-  for (Post& post : posts) post.router.reset();
+struct LitSideWithOneSoundCopy : LitSide {
+  void add_phones_up_to(uint16_t last) {
+    for (uint16_t number = 151; number <= last; ++number)
+      walkers.push_back(&join(number, address(number * 20 + 1), 0));
+    run(6s);
+    for (Post& post : posts) post.router.reset();
+  }
+  void expect_every_lease_when_ready(std::vector<size_t> routers) {
+    const auto judged = [&](size_t index) {
+      if (!posts[index].router->status().ready) return false;
+      EXPECT_EQ(held_at(index), walkers.size()) << index;
+      return true;
+    };
+    EXPECT_TRUE(run_until(20s, [&] {
+      std::erase_if(routers, judged);
+      return routers.empty();
+    }));
+  }
+};
+
+TEST_F(LitSideWithOneSoundCopy, IsNotReadyWhereTheCopyIsMissing) {
+  add_phones_up_to(3000);
+  for (const size_t index : {7, 8, 9, 10}) posts[index].copy.clear();
+  for (const size_t index : {7, 8, 9, 10}) start(index);
+  run(1s);
+  start(11);
+  expect_every_lease_when_ready({7, 8, 9, 10});
+}
+
+TEST_F(LitSideWithOneSoundCopy, IsNotReadyWhereTheCopyIsALittleStale) {
+  for (const size_t index : {9, 10, 11}) posts[index].router.reset();
+  add_phones_up_to(155);
+  for (const size_t index : {8, 9, 10, 11}) start(index);
+  expect_every_lease_when_ready({9, 10, 11});
+}
+
+TEST_F(LitSideWithOneSoundCopy, TakesNoFadeForTheEndOfAFetch) {
+  add_phones_up_to(3000);
+  posts[10].copy.clear();
+  for (const size_t index : {10, 11}) start(index);
+  ASSERT_TRUE(run_until(20s, [&] { return posts[11].router->status().ready; }));
+  cut(10);
+  EXPECT_FALSE(run_until(3300ms, [&] { return posts[10].router->status().ready; }));
+  mend(10);
+  expect_every_lease_when_ready({10});
+}
+
+TEST_F(LitSideWithOneSoundCopy, ServesThoughThatCopyIsLostInTheFetch) {
+  add_phones_up_to(3000);
   for (const size_t index : {9, 10}) posts[index].copy.clear();
   for (const size_t index : {9, 10, 11}) start(index);
-  for (const size_t index : {10, 9}) {
-    ASSERT_TRUE(run_until(20s, [&] { return posts[index].router->status().ready; }));
-    EXPECT_EQ(held_at(index), walkers.size()) << index;
-  }
+  ASSERT_TRUE(run_until(20s, [&] { return posts[11].router->status().ready; }));
+  posts[11].router.reset();
+  EXPECT_TRUE(
+      run_until(7s, [&] { return posts[9].router->status().ready && posts[10].router->status().ready; }));
 }
 
 TEST_F(Street, ADeadRoutersSeatIsForgottenThoughTheOthersRestartTwiceADay) {

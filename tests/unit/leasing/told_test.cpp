@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "unit/roaming/street.hpp"
 
@@ -79,33 +78,63 @@ TEST_F(WiderPool, ChangesNoMaskAtTwoNewRoutersThatMetEachOtherFirst) {
   for (const size_t index : {0, 1, 2}) EXPECT_EQ(mask_at(index), 0xffff0000) << index;
 }
 
-struct MaskExpectedToFail : Street {
-  MaskExpectedToFail() : Street(5) {}
+// A district of three, and spares that it has never heard of.
+struct Spares : Street, testing::WithParamInterface<size_t> {
+  static constexpr size_t kFirst = 3;
+
+  Spares() : Street(kFirst + GetParam()) {
+    cut(kFirst - 1);
+    for (Post& post : posts) {
+      post.router.reset();
+      post.disk.clear();
+    }
+  }
+  void start_with(uint8_t pool_length, size_t first, size_t end) {
+    configure = [=](Settings& chosen) { chosen.pool.ipv4.length = pool_length; };
+    for (size_t index = first; index < end; ++index) start(index);
+    run(20s);
+  }
+  void expect_the_same_mask_everywhere(Phone& resident) {
+    const uint32_t told = resident.mask;
+    for (size_t index = 0; index < posts.size(); ++index) {
+      resident.mask = 0;
+      roam(resident, index);
+      ask_for_lease(resident);
+      run_until(5s, [&] { return resident.mask != 0; });
+      EXPECT_EQ(resident.mask, told) << index;
+    }
+  }
 };
 
-TEST_F(MaskExpectedToFail, SparesThatOnceHadASmallerPoolChangeNoMask) {
-  cut(2);
-  // The district must never have heard of the spares.
-  for (const size_t index : {0, 1, 2, 3, 4}) {
-    posts[index].router.reset();
-    posts[index].disk.clear();
-  }
-  for (const size_t index : {0, 1, 2}) start(index);
-  configure = [](Settings& bench) { bench.pool.ipv4.length = 24; };
-  for (const size_t index : {3, 4}) start(index);
-  run(20s);
+TEST_P(Spares, ThatOnceHadASmallerPoolChangeNoMask) {
+  start_with(16, 0, kFirst);
   Phone& resident = join(1, address(100), 2);
-  ASSERT_EQ(resident.mask, 0xffff0000);
-  configure = [](Settings&) {};
-  for (const size_t index : {3, 4}) start(index);
-  run(20s);
-  mend(2);
+  for (const uint8_t length : {24, 16}) start_with(length, kFirst, posts.size());
+  mend(kFirst - 1);
   run(10s);
-  resident.mask = 0;
-  ask_for_lease(resident);
-  ASSERT_TRUE(run_until(5s, [&] { return resident.mask != 0; }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(resident.mask, 0xffff0000), "resident.mask");
+  expect_the_same_mask_everywhere(resident);
 }
+
+TEST_P(Spares, LearnThatThePoolHasGrown) {
+  start_with(24, 0, kFirst);
+  Phone& resident = join(1, address(100), 2);
+  start_with(16, 0, posts.size());
+  mend(kFirst - 1);
+  run(10s);
+  expect_the_same_mask_everywhere(resident);
+}
+
+TEST_P(Spares, ChangeNoMaskThoughTheyFirstMeetTheDistrictAfterABlackout) {
+  start_with(16, 0, kFirst);
+  Phone& resident = join(1, address(100), 0);
+  for (const uint8_t length : {24, 16}) start_with(length, kFirst, posts.size());
+  mend(kFirst - 1);
+  cut_power();
+  run(10s);
+  expect_the_same_mask_everywhere(resident);
+}
+
+INSTANTIATE_TEST_SUITE_P(TwoOrEleven, Spares, testing::Values(2, 11));
 
 struct NewResolver : Street {
   static constexpr Ipv4 kOld{0x0a000001};
