@@ -338,7 +338,7 @@ The same reader went through these again.
 | The explorer draws no NAT for a district that begins in pieces. | **Still looser.** With it, 9 of 1,500 seeds from 770000000 failed. In eight, the new border had never heard of the old, which is a limit. In the ninth, their first link was 0.3 s old. |
 | Two `named-address-*` scenarios run only in the simulator. | **Still looser.** They meet two known issues on real daemons: slow starts, and a former owner that counts too long. |
 | More deauthentications are excused. | The audit's last excuse, for a start of the sleeper's own router, was read. It also needs a sighting elsewhere within 2 s of the arrival, as the promise does. |
-| Released leases excuse refusals, and a full pool is excused for longer after a power cut. | The address does stay taken. The lab no longer lets a released claim win, but **the audit does.** |
+| Released leases excuse refusals, and a full pool is excused for longer after a power cut. | The address does stay taken. Neither the lab nor the audit now lets a released claim win, unless a disk or IPv6 may have made it run again. |
 | `connection_kept` adds an outage to an adjoining split. | Right. Otherwise a connection could hang for 60 s, where the promise ends it in 40. |
 | Its excuse for clones outlasts them. | It ends for connections that begin 10 s after the clone has left. |
 | The quiet flow after a merge waits for the handover. | Its five merges and its 2 s are back. Each call may repeat its first datagram, since one that follows a roam takes 0.9 s to get out, in 0.5.0 too. |

@@ -31,6 +31,7 @@ class Claim(NamedTuple):
     may_be_firm: bool
     ending: Sight | None  # the DECLINE that cut it short. A RELEASE ends no claim.
     revivals: list[Revival]
+    release: Sight | None  # after which it loses to any other
 
     @property
     def end(self) -> float:
@@ -80,7 +81,7 @@ class Claims:
         self._boots = list(_boots(record))
         self._endings: dict[tuple[str, int], list[Sight]] = defaultdict(list)
         for sight in record.sights:
-            if sight.saw == "declined":
+            if sight.saw in ("declined", "released"):
                 self._endings[sight.address, sight.phone].append(sight)
         for sight in (sight for sight in record.sights if sight.saw in (*GRANTS, *MISSED)):
             by_dhcp = sight.saw != "unused" and (not record.kinds or record.kinds[sight.phone] != "Ipv6Only")
@@ -95,13 +96,16 @@ class Claims:
         self._read_tables(_open_requests(record, truth))
 
     def _add(self, address: str, sight: Sight, until: float, may_be_firm: bool) -> None:
-        """A decline ends only what its router can have heard of, and only if that router hears it."""
-        ending = next((end for end in self._endings[address, sight.phone] if sight.t <= end.t < until
-                       and self._truth.healthy(end.router, end.t, end.t + NOTICE_S)
+        """A phone gives up only what its router can have heard of, and only if that router hears it."""
+        heard = [end for end in self._endings[address, sight.phone] if sight.t <= end.t < until
+                 and self._truth.healthy(end.router, end.t, end.t + NOTICE_S)]
+        release = next((end for end in heard if end.saw == "released"
+                        and self._truth.must_know(end.router, sight, end.t)), None)
+        ending = next((end for end in heard if end.saw == "declined"
                        and (end.router in self._truth.at(sight.t).fragment[sight.router]
                             or self._truth.must_know(end.router, sight, end.t))), None)
         self.on[address].append(Claim(sight.t, until, sight.phone, sight.router, may_be_firm, ending,
-                                      self._revivals(sight.t, until)))
+                                      self._revivals(sight.t, until), release))
 
     def _revivals(self, made: float, until: float) -> list[Revival]:
         """No router has a clock that runs while it is off, so a disk can bring a claim back whole."""

@@ -56,9 +56,16 @@ def test_a_lease_in_its_margin_excuses_no_refusal() -> None:
 
 
 @pytest.mark.parametrize("how, excused", [("declined", False), ("released", True)])
-def test_a_released_lease_is_still_a_rival(how: str, excused: bool) -> None:
+def test_a_released_lease_is_a_rival_after_a_power_cut(how: str, excused: bool) -> None:
     record = after_a_power_cut()
     seen(ack(6, 4, 5, A, FIRM), Sight(11, 4, how, 5, A), nak(65, 0, 1, A))(record)
+    assert fails("address_kept.not_refused", record) != excused
+
+
+@pytest.mark.parametrize("released, excused", [(62, False), (69, True)])
+def test_a_release_that_the_router_must_know_of_excuses_no_refusal(released: int, excused: bool) -> None:
+    record = correct()
+    seen(Sight(released, 2, "released", 5, C))(record)
     assert fails("address_kept.not_refused", record) != excused
 
 

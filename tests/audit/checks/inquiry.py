@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from typing import TypeVar
 
 from .. import logs
-from ..claims import ROUNDING_S, Claim, Claims
+from ..claims import ROUNDING_S, SOLICITORS, Claim, Claims
 from ..holds import Hold, Holds, Stay
 from ..orders import Orders
 from ..record import Probe, Record, Sight, Spell, Table
@@ -217,8 +217,17 @@ class Inquiry:
             and not self.known_firm(judge, hold, t)
 
     def _knows_decline(self, claim: Claim, router: int, t: float) -> bool:
-        decline = claim.ending and claim.ending._replace(lease_s=self.record.lease_s + MERGE_S)
-        return bool(decline and self.truth.must_know(router, decline, t))
+        return self._knows_of(claim.ending, router, t)
+
+    def _knows_of(self, ending: Sight | None, router: int, t: float) -> bool:
+        lasting = ending and ending._replace(lease_s=self.record.lease_s + MERGE_S)
+        return bool(lasting and self.truth.must_know(router, lasting, t))
+
+    def has_yielded(self, claim: Claim, judge: int, t: float) -> bool:
+        """Its release is known, and neither a disk nor neighbour discovery can have made it run again."""
+        solicits = self.record.kinds and self.record.kinds[claim.phone] in SOLICITORS
+        return not solicits and all(t < revival.t for revival in claim.revivals) \
+            and self._knows_of(claim.release, judge, t - FLIGHT_S)
 
     def _back_unawares(self, claim: Claim, hold: Hold, judge: int, t: float) -> bool:
         """A disk brought a firm claim back out of reach of the hold, which is only tentative."""

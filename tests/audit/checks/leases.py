@@ -231,7 +231,8 @@ def made_to_ask(case: Inquiry, hold: Hold, refusal: Sight) -> bool:
 def check_refusal(case: Inquiry, hold: Hold, refusal: Sight) -> None:
     t, judge = refusal.t, refusal.router
     what = f"router {judge} turned {hold} away ({refusal.saw})"
-    rivals = case.rivals(hold, judge, t, margins=False)
+    rivals = [claim for claim in case.rivals(hold, judge, t, margins=False)
+              if not case.has_yielded(claim, judge, t)]
     case.require("address_kept.not_refused", rivals, t, f"{what} with no rival", hold)
     if rivals:
         case.require("conflict_settled.firm_wins", case.betters(hold, judge, t), t,
