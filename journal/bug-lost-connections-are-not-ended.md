@@ -16,8 +16,7 @@
 | With one border, a second outage of 4 s ended everything at once. | A phone that came back was not reviewed, so its flows kept the first outage's clock. | It is, if any waits (`second-outage-after-a-roam-in-the-first`). |
 | 300 connections were told up to 90 s after their border's reboot. | A border refuses only what stays in its one page for 2 s. | The router ends a connection that a rebooted border, and all others in reach, disown. |
 
-The phones tester (a model) found those last two. It also found that a repeated FIN counts as the other end's, so a half-closed connection lapses after two minutes. **That is open.** Linux's own tracking
-seems to do the same, so mending the set alone would only let the phone be told.
+The phones tester (a model) found those last two.
 
 A later tester (a model) found that a border's answer from before its reboot was still believed. It is now dropped.
 

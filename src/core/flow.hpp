@@ -41,6 +41,7 @@ struct Flow {
   bool opening = false;  // only its SYN has been seen, or its first datagrams and no answer
   bool half_closed = false;
   std::optional<TcpEnds> ends{};
+  bool closed_by_peer = false;  // if it is half closed
 
   bool v4() const { return (fingerprint & 1) != 0; }
   bool tcp() const { return (fingerprint & 2) != 0; }

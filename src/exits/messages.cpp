@@ -28,7 +28,9 @@ void put(Writer& out, const ToldFlow& flow) {
                          (flow.half_closed && !flow.overflow() ? kHalfClosed : 0);
   out.number(flow.fingerprint << 2 | static_cast<uint32_t>(flow.state), 3).number(flow.exit.value_or(0), 3);
   out.u16(flags | std::min<int64_t>(std::chrono::ceil<Seconds>(flow.idle).count(), kMostIdle));
-  out.u8((flow.waited + kWaitUnit / 2) / kWaitUnit);
+  // A connection that waits is not kept as half closed, so one byte serves for both.
+  out.u8(flow.half_closed ? static_cast<uint8_t>(flow.closed_by_peer)
+                          : (flow.waited + kWaitUnit / 2) / kWaitUnit);
 }
 
 void get(Reader& in, ToldFlow& flow) {
@@ -42,7 +44,9 @@ void get(Reader& in, ToldFlow& flow) {
   flow.closing = (use & kHalfClosed) == kClosing;
   flow.opening = (use & kHalfClosed) == kOpening;
   flow.half_closed = (use & kHalfClosed) == kHalfClosed;
-  flow.waited = in.u8() * kWaitUnit;
+  const uint8_t last = in.u8();
+  flow.closed_by_peer = flow.half_closed && last != 0;
+  flow.waited = flow.half_closed ? 0s : last * kWaitUnit;
 }
 
 void put(Writer& out, const Call& call) {

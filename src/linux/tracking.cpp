@@ -105,6 +105,7 @@ Time Tracking::poll(Time now, const Router& router) {
     write_at(file_, 0, saved_);
     if (ready_) find_lapses(now, router);
   }
+  if (ready_ && now >= next_mending_ && !worker_.busy()) mend_closings();
   if (now >= not_before_ && !worker_.busy()) sweep(now);
   if (now >= next_measure_) {
     next_measure_ = now + kMeasureInterval;
@@ -119,6 +120,21 @@ void Tracking::note_answer(bool v4) {
 
 void Tracking::note_far_hosts(bool v4, const FarHosts::Saved& hosts) {
   if (std::exchange(saved_.far_hosts.at(v4 ? 1 : 0), hosts) != hosts) write_at(file_, 0, saved_);
+}
+
+// Three times in the life of an entry that the kernel takes for closed.
+void Tracking::mend_closings() {
+  const auto pause = std::make_shared<Duration>(kRetryInterval);
+  const auto mend = [this, pause] {
+    const std::string life = "netfilter/nf_conntrack_tcp_timeout_time_wait";
+    if (!Sysctls::exists(life)) return;
+    *pause = std::max(Seconds(std::stoll(Sysctls().read(life)) / 3), Seconds(1));
+    keep_half_closed(pool_, std::bind_front(&KernelFlows::is_half_closed, &forwarding_));
+  };
+  worker_.start(mend, [this, pause](const std::string& error) {
+    next_mending_ = os::now() + *pause;
+    if (!error.empty()) log("cannot keep the connections that are half closed: {}", error);
+  });
 }
 
 void Tracking::measure_table() try {

@@ -56,10 +56,11 @@ class Tracking {
   void find_lapses(Time now, const Router& router);
   void sweep(Time now);
   void on_swept(const Unwanted& swept);
+  void mend_closings();
   void measure_table();
 
   Programs& programs_;
-  Forwarding& forwarding_;
+  KernelFlows& forwarding_;
   const Pool pool_;
   const Fd file_;
   Header saved_;
@@ -75,6 +76,7 @@ class Tracking {
   Time next_routine_;     // sweep
   Time unsettled_until_;  // after a split or a merge
   Sysctls sysctls_;
+  Time next_mending_;
   Time next_measure_;
   size_t share_ = 0;
   Time next_culling_;

@@ -18,6 +18,7 @@ from test_guards_fail_closed import district, heard
 from test_update_from_last_release import OLD
 
 WEB = "203.0.113.80"
+DEAF_TO_TCP = "table inet deaf { chain in { type filter hook input priority 0; meta l4proto 6 drop; }; }"
 
 
 @pytest.mark.parametrize("second", ["", "192.168.100.2", "192.0.2.7"])
@@ -244,6 +245,33 @@ def test_a_socket_keeps_its_public_port_when_its_peer_speaks_first(net: Network,
         peer.sendto(b"early", (PUBLIC, port))
         wait_for("the border's own service to be reached", lambda: seen_as(peer, own)[1])
         assert wait_for("the call", lambda: seen_as(near, peer)[1]) == port
+
+
+@on_both_kernels
+def test_a_half_closed_connection_is_kept_though_its_fin_was_repeated(net: Network, kernel: str) -> None:
+    server, border, lamp = district(net)
+    life = 6
+    border.sysctl("net.netfilter.nf_conntrack_tcp_timeout_time_wait", life)
+    phone = online_phone(net, border, lamp)
+    with contextlib.ExitStack() as sockets:
+        pairs = [[sockets.enter_context(end) for end in connect(server, address, phone)][::order]
+                 for address in [SERVER, SERVER6] for order in [1, -1]]
+        for host in [phone, server]:
+            host.run("nft -f -", stdin=DEAF_TO_TCP)
+        for closer, _ in pairs:
+            closer.shutdown(socket.SHUT_WR)
+        wait_for("each FIN to be repeated", lambda: all(timeouts_of(closer) for closer, _ in pairs))
+        for host in [phone, server]:
+            host.run("nft delete table inet deaf")
+        wait_for("each to be acknowledged", lambda: not any(timeouts_of(closer) for closer, _ in pairs))
+        holds_for("they are idle", lambda: not any(heard(closer, 0) for closer, _ in pairs), life + 2)
+        for closer, other in pairs:
+            other.send(b"late")
+            assert closer.recv(9) == b"late"
+
+
+def timeouts_of(end: socket.socket) -> int:
+    return end.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 3)[2]
 
 
 def setting(border: Router, name: str) -> int:

@@ -76,6 +76,16 @@ class FlowStore : public Forwarding {
     return marks != 0 && phone != Mac{} && (marks & own) != own;
   }
 
+  // By what this border has let out. It changes nothing, so any thread may ask.
+  bool is_half_closed(Ipv4 address, uint32_t fingerprint) {
+    FlowSet set{};
+    if (FewFlows few{};
+        !read(Shelf::let_out, address.value, &set) && read(Shelf::few_let_out, address.value, &few))
+      few.add_to(set);
+    const FlowSet::Entry* entry = set.find(FlowSet::beat_of(flow_clock()), fingerprint);
+    return entry != nullptr && entry->half_closed() != 0;
+  }
+
   void bind_flows(Ipv4 address, std::span<const Flow> flows, bool complete) final {
     // Packets change a word about once a second. If there is no room for a page, its flows go unrecorded.
     constexpr int kMostTries = 4;
@@ -129,9 +139,10 @@ class FlowStore : public Forwarding {
     const auto idle = static_cast<__u32>(std::min<int64_t>(flow.idle / kBeat, FlowSet::kTcpLife + 1));
     const bool in_between = (flow.opening || flow.half_closed) && flow.state == Flow::State::open;
     const bool may_leave = flow.opening && !flow.tcp() && flow.state == Flow::State::waiting;
-    const FlowSet::Entry entry{flow.fingerprint, exit_code(flow.exit), beat - idle,
-                               in_between ? FlowSet::in_between : static_cast<FlowSet::State>(flow.state),
-                               in_between ? flow.half_closed : flow.closing || may_leave};
+    FlowSet::Entry entry{flow.fingerprint, exit_code(flow.exit), beat - idle,
+                         in_between ? FlowSet::in_between : static_cast<FlowSet::State>(flow.state),
+                         in_between ? flow.half_closed : flow.closing || may_leave};
+    entry.used -= entry.half_closed() & (entry.used ^ (flow.closed_by_peer ? 1 : 0));
     return entry.lives(beat) ? entry : FlowSet::Entry{};
   }
 
@@ -140,7 +151,8 @@ class FlowStore : public Forwarding {
               static_cast<Flow::State>(entry.plain_state())};
     const bool in_between = entry.state == FlowSet::in_between;
     flow.closing = entry.closing != 0 && !in_between && flow.tcp();
-    flow.half_closed = entry.closing != 0 && in_between && flow.tcp();
+    flow.half_closed = entry.half_closed() != 0;
+    flow.closed_by_peer = flow.half_closed && entry.used % 2 != 0;
     flow.opening = (in_between || entry.closing != 0) && !flow.half_closed && !flow.closing;
     if (ends != 0 && fingerprint_of(false, 6, ends >> 32, ends) == flow.fingerprint)
       flow.ends = {{static_cast<uint32_t>(ends >> 32)}, static_cast<uint32_t>(ends)};

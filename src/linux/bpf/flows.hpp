@@ -109,6 +109,7 @@ struct FlowSet {
   //              | without `closing`              | with it
   //   TCP        | only its SYN has been seen     | one end has sent its FIN
   //   datagrams  | unanswered, in its first beat  | unanswered, in its second
+  // That end is the peer if `used` is odd, so such a connection may be dated a beat early.
   // A datagram flow that is `waiting` and `closing` is unanswered too, and begins afresh if it tries again.
   enum State : __u32 { open, waiting, ended, in_between };
 
@@ -150,20 +151,26 @@ struct FlowSet {
       return fingerprint == flow && lives(beat);
     }
 
-    // After a packet from the phone.
-    __attribute__((always_inline)) Entry after_use(__u32 beat, Role role) const {
+    // 1 or 0.
+    __attribute__((always_inline)) __u32 half_closed() const { return lasts() & closing; }
+
+    // After a packet from the phone, or a segment from its peer.
+    __attribute__((always_inline)) Entry after_use(__u32 beat, Role role, __u32 from_peer = 0) const {
       Entry next = *this;
       next.used = beat;
       next.state = plain_state();
       if (fingerprint < kFlowKinds) return next;
+      const __u32 first_to_close = from_peer ^ (half_closed() & (used ^ from_peer));
       if (role != Role::middle) {
         next.closing = role != Role::opening;
-        const bool first_fin = role == Role::finishing && closing == 0 && next.state == open;
-        if (role == Role::opening || first_fin) next.state = in_between;
+        const bool other_end_is_open = ((closing ^ half_closed()) | (first_to_close ^ from_peer)) == 0;
+        if (role == Role::opening || (role == Role::finishing && other_end_is_open && next.state == open))
+          next.state = in_between;
       } else if (state == in_between) {
         if (!tcp() && used != beat) next.closing = closing ^ 1;
         if (next.closing != 0 || (!tcp() && used == beat)) next.state = in_between;
       }
+      next.used = beat - (next.half_closed() & (beat ^ first_to_close));
       return next;
     }
 
@@ -173,7 +180,7 @@ struct FlowSet {
       Entry next = *this;
       if (!tcp()) next.closing = 0;
       if (plain_state() != open && role != Role::closing) return next;
-      if (tcp() && role != Role::opening) return after_use(beat, role);
+      if (tcp() && role != Role::opening) return after_use(beat, role, 1);
       next.used = beat;
       if (!tcp()) next.state = open;
       if (exit == 0) next.exit = last * (fingerprint & kFlowIsV4);

@@ -15,8 +15,10 @@ namespace {
 
 constexpr uint16_t kList = NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_GET;
 constexpr uint16_t kDelete = NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_DELETE;
+constexpr uint16_t kChange = NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_NEW;
 
 constexpr uint16_t kDns = 53;
+constexpr uint32_t kHalfClosedSeconds = 7200;
 
 uint8_t tcp_state(const Attributes& entry) {
   return entry.nested(CTA_PROTOINFO).nested(CTA_PROTOINFO_TCP).get<uint8_t>(CTA_PROTOINFO_TCP_STATE);
@@ -41,6 +43,42 @@ std::optional<Ipv4> sender_of(const Pool& pool, const Attributes& ends) {
   return source == alike || source == stand_in_for(alike) ? std::optional(alike) : std::nullopt;
 }
 
+struct PhonesFlow {
+  Ipv4 phone;
+  uint32_t fingerprint;
+  uint16_t far_port;
+};
+
+// If a phone sends in that direction.
+std::optional<PhonesFlow> flow_of(const Pool& pool, const Attributes& tuple) {
+  const Attributes ends = tuple.nested(CTA_TUPLE_IP);
+  const Attributes transport = tuple.nested(CTA_TUPLE_PROTO);
+  const std::optional<Ipv4> phone = sender_of(pool, ends);
+  if (!phone || !pool.leasable(*phone)) return std::nullopt;
+  const auto number = [&](uint16_t type) { return Reader(transport.bytes(type)).u16(); };
+  const bool v6 = !ends.bytes(CTA_IP_V6_DST).empty();
+  Reader peer(ends.bytes(v6 ? CTA_IP_V6_DST : CTA_IP_V4_DST));
+  if (v6) peer.take(12);
+  const uint16_t far_port = number(CTA_PROTO_DST_PORT);
+  const uint32_t own_port = number(CTA_PROTO_SRC_PORT) | number(v6 ? CTA_PROTO_ICMPV6_ID : CTA_PROTO_ICMP_ID);
+  const auto protocol = transport.get<uint8_t>(CTA_PROTO_NUM);
+  return PhonesFlow{*phone, bpf::fingerprint_of(v6, protocol, peer.u32(), own_port << 16 | far_port),
+                    far_port};
+}
+
+Request request_about(uint16_t type, const nfgenmsg& header, const Attributes& entry) {
+  Request request(type, 0, header);
+  request.bytes(CTA_TUPLE_ORIG | NLA_F_NESTED, entry.bytes(CTA_TUPLE_ORIG));
+  if (const Bytes zone = entry.bytes(CTA_ZONE); !zone.empty()) request.bytes(CTA_ZONE, zone);
+  return request;
+}
+
+// The entry may have ended since it was listed.
+void change_entry(Netlink& netlink, const Request& request) {
+  if (const int error = netlink.attempt(request); error != 0 && error != ENOENT)
+    fail(error, "the kernel refused");
+}
+
 }  // namespace
 
 void read_tracked_flows(const Pool& pool, const std::function<void(Ipv4 phone, uint32_t fingerprint)>& each) {
@@ -48,21 +86,30 @@ void read_tracked_flows(const Pool& pool, const std::function<void(Ipv4 phone, u
   const std::string timeout = "netfilter/nf_conntrack_tcp_timeout_established";
   if (!Sysctls::exists(timeout)) return;
   const int64_t full = std::stoll(Sysctls().read(timeout));
+  const auto on_entry = [&](const nfgenmsg&, const Attributes& entry) {
+    const std::optional<PhonesFlow> flow = flow_of(pool, entry.nested(CTA_TUPLE_ORIG));
+    if (flow && (Flow{flow->fingerprint}.tcp() ? is_live_tcp(entry, full) : flow->far_port != kDns))
+      each(flow->phone, flow->fingerprint);
+  };
+  Netlink(0, NETLINK_NETFILTER).dump<nfgenmsg>(kList, on_entry);
+}
+
+void keep_half_closed(const Pool& pool, const IsHalfClosed& is_half_closed) {
+  Netlink changer(0, NETLINK_NETFILTER);
+  const auto is_so = [&](const Attributes& tuple) {
+    const std::optional<PhonesFlow> flow = flow_of(pool, tuple);
+    return flow && is_half_closed(flow->phone, flow->fingerprint);
+  };
   const auto on_entry = [&](const nfgenmsg& header, const Attributes& entry) {
-    const Attributes ends = entry.nested(CTA_TUPLE_ORIG).nested(CTA_TUPLE_IP);
-    const Attributes transport = entry.nested(CTA_TUPLE_ORIG).nested(CTA_TUPLE_PROTO);
-    const auto number = [&](uint16_t type) { return Reader(transport.bytes(type)).u16(); };
-    const bool v6 = header.nfgen_family == AF_INET6;
-    Reader peer(ends.bytes(v6 ? CTA_IP_V6_DST : CTA_IP_V4_DST));
-    const std::optional<Ipv4> phone = sender_of(pool, ends);
-    const auto protocol = transport.get<uint8_t>(CTA_PROTO_NUM);
-    const uint16_t far_port = number(CTA_PROTO_DST_PORT);
-    if (!phone || !pool.leasable(*phone)) return;
-    if (protocol == IPPROTO_TCP ? !is_live_tcp(entry, full) : far_port == kDns) return;
-    const uint32_t own_port =
-        number(CTA_PROTO_SRC_PORT) | number(v6 ? CTA_PROTO_ICMPV6_ID : CTA_PROTO_ICMP_ID);
-    if (v6) peer.take(12);
-    each(*phone, bpf::fingerprint_of(v6, protocol, peer.u32(), own_port << 16 | far_port));
+    if (tcp_state(entry) != TCP_CONNTRACK_TIME_WAIT) return;
+    if (!is_so(entry.nested(CTA_TUPLE_ORIG)) && !is_so(entry.nested(CTA_TUPLE_REPLY))) return;
+    const auto state = [](Request& out) {
+      out.number<uint8_t>(CTA_PROTOINFO_TCP_STATE, TCP_CONNTRACK_CLOSE_WAIT);
+    };
+    change_entry(changer,
+                 request_about(kChange, header, entry)
+                     .number(CTA_TIMEOUT, htonl(kHalfClosedSeconds))
+                     .nest(CTA_PROTOINFO, [&](Request& out) { out.nest(CTA_PROTOINFO_TCP, state); }));
   };
   Netlink(0, NETLINK_NETFILTER).dump<nfgenmsg>(kList, on_entry);
 }
@@ -128,11 +175,7 @@ void forget_connections(const Pool& pool, const Unwanted& unwanted) {
     const bool excess = caller && unwanted.share && ++counts[*caller] > *unwanted.share;
     if (!stale && !excess && !is_unwanted(caller) && (translated || !is_unwanted(sender_of(pool, answers))))
       return;
-    Request request(kDelete, 0, header);
-    request.bytes(CTA_TUPLE_ORIG | NLA_F_NESTED, entry.bytes(CTA_TUPLE_ORIG));
-    if (const Bytes zone = entry.bytes(CTA_ZONE); !zone.empty()) request.bytes(CTA_ZONE, zone);
-    if (const int error = deleter.attempt(request); error != 0 && error != ENOENT)
-      fail(error, "the kernel refused");
+    change_entry(deleter, request_about(kDelete, header, entry));
   };
   Netlink(0, NETLINK_NETFILTER).dump<nfgenmsg>(kList, on_entry);
 }

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "core/flow.hpp"
 #include "core/settings.hpp"
 
 namespace tidemesh::os {
@@ -11,6 +12,11 @@ namespace tidemesh::os {
 // Each live connection of a phone's that the kernel tracks, and so may be translating, whichever daemon or
 // release let it out. Throws if the kernel cannot list them.
 void read_tracked_flows(const Pool& pool, const std::function<void(Ipv4 phone, uint32_t fingerprint)>& each);
+
+// Linux takes a repeated FIN for the other end's, and soon forgets the connection. This undoes that, for
+// those that are still half closed. It walks all connections, and throws if the kernel refuses.
+using IsHalfClosed = std::function<bool(Ipv4 phone, uint32_t fingerprint)>;
+void keep_half_closed(const Pool& pool, const IsHalfClosed& is_half_closed);
 
 // Hosts that have taken a phone's TCP connection.
 struct Servers {

@@ -146,6 +146,28 @@ TEST_F(PhonesFlows, OutlastTwoIdleHoursEvenIfHalfClosed) {
   EXPECT_EQ(send(tcp(1)).exit, kWest);
 }
 
+TEST_F(PhonesFlows, ARepeatedFinLeavesAConnectionHalfClosed) {
+  for (__u32 port = 1; port <= 8; ++port) {
+    const bool peer_first = port > 4;
+    const auto pass = [&](bool from_peer, Role role) {
+      from_peer ? receive(tcp(port), role) : void(send(tcp(port), role));
+      wait(1);
+    };
+    connect(tcp(port));
+    for (int fin = 0; fin < 3; ++fin) {
+      pass(peer_first, Role::finishing);
+      pass(!peer_first, Role::middle);
+      const std::vector<Flow> handed = hosted();
+      ASSERT_TRUE(handed.at(0).half_closed);
+      forget_all_flows();
+      bind_flows(kPhone, handed, true);
+    }
+    pass(!peer_first, Role::finishing);
+    EXPECT_TRUE(hosted().at(0).closing);
+    forget_all_flows();
+  }
+}
+
 TEST_F(PhonesFlows, AreSoonForgottenOnceDead) {
   for (const __u32 port : {1, 2, 3}) connect(tcp(port));
   receive(tcp(1), Role::closing);
@@ -306,6 +328,7 @@ TEST(ToldFlows, SurviveTheWire) {
       .flows = {exits::told({kFingerprints - 1, kExit - 1, 2h, Flow::State::ended, true}, 35s),
                 exits::told({.fingerprint = 7, .opening = true}),
                 exits::told({.fingerprint = 7, .half_closed = true}),
+                exits::told({.fingerprint = 7, .half_closed = true, .closed_by_peer = true}),
                 exits::told({.exit = 0, .state = Flow::State::waiting}, 7s)}};
   const Buffer bytes = encode(sent);
   Reader in(bytes);
@@ -319,13 +342,6 @@ TEST(ToldFlows, SurviveTheWire) {
 }
 
 using FlowsExpectedToFail = PhonesFlows;
-
-TEST_F(FlowsExpectedToFail, ARepeatedFinLeavesAConnectionHalfClosed) {
-  connect(tcp(1));
-  for (int fin = 0; fin < 2; ++fin) send(tcp(1), Role::finishing);
-  const bool half_closed = hosted().at(0).half_closed;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(half_closed), "half_closed");
-}
 
 TEST_F(FlowsExpectedToFail, AConnectionInIpv6CanBeProdded) {
   connect(fingerprint_of(true, 6, 1, 443));
