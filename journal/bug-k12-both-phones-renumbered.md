@@ -20,8 +20,13 @@ The rival's router waits 2 s before it throws the rival off, if the winner has a
 **What failed.** A claim that was released already was released again at each review, which ended the phone's open exchange. The tester of this fix (a model) saw six renewals of six go unanswered
 (`Street.APhoneRenewsThoughAnotherAddressHasOnly…`).
 
-**What is left.** A winner that sleeps, or has left, gives no answer, and the two histories above stand. A clone that uses the first address elsewhere now loses it.
+**A winner that sleeps or has left** gives no answer. And a tester (a model) saw awake ones renumber their rivals too, in 5 and 9 of 90 conflicts on 22 real daemons.
+The winner's location came before its claim and took the route, and only a station with a route was spared.
 
-**Tests.** The scenario `both-phones-renumbered`. Expected to fail: `tests/known/both-renumbered-while-the-winner-sleeps`.
+**Second fix.** The router that heard the phone's DISCOVER remembers when. It releases any contested lease that was granted before then, if the phone has a later one. Lifetimes follow real time on both sides, so that needs no stamps.
+An ACK beyond the split after that is a later record, which the release does not end. A station that has just lost its route is spared too.
 
-**With an awake winner.** A tester (a model) saw both renumbered in 5 and 9 of 90 conflicts, on 22 real daemons with crossing phones. The rival was thrown off within 0.3 s of the merge, so the wait was skipped. A guess: `Entitlement::bar` spares only a station that has its route, which may have been withdrawn before the claim comes.
+**What is left.** That router's memory ends with its daemon, and holds 4,096 phones. A sleeper is then not known to have moved on. A clone that uses the first address elsewhere loses it.
+
+**Tests.** `both-phones-renumbered`, `both-renumbered-while-the-winner-sleeps`, `both-renumbered-after-the-winner-has-left`, and `thirty-winners-took-other-addresses`, in whose four draws 4 to 9 rivals were renumbered, and now none.
+`both-renumbered-after-a-restart` is expected to fail.

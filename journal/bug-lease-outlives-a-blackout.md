@@ -15,6 +15,20 @@ Two histories give a router the same disk, clock and packets. In one the power b
 In the other the power was off for two hours, and the time server answers a minute from now. Waiting for the clock breaks the first. A recalled prefix is told for 5 minutes, since Android ignores one of under 3.
 To renew the claim before telling it would make a dead lease a running one, which could then take a firm lease's address (`DeadPrefix.TakesNoAddressFromARunningFirmLease`).
 
-**Cost.** A time server that is ahead by more than 3 s shortens the leases from the disks by as much, until their phones renew.
+**Cost.** As first built, a time server that was ahead shortened every lease from the disks. See the end.
 
 **A second reader (a model)** accepts both as limits. To renew only tentatively would let a small fragment revoke the running lease of the first history. A prefix is told for no longer than the disk allows, and any length at all outlasts the second.
+
+## One wrong clock ended every lease
+
+**Found by** the record's tester (a model), on 12 real daemons. One router's synchronised clock was two hours out, or had been. After a blackout of 2 s no router held any lease. 0.5.0 kept them all.
+
+**Cause.** The fix above let a wall clock move an era, and routers keep the earliest date that anybody names. A clock that was set left its old landmark in the file, too.
+
+**Fix.** Only an uptime moves an era. A wall clock is asked where the lease matters, and does only what can be undone: a small fragment renews it tentatively, and in a conflict it is released.
+A landmark is written again when the clock is set. A vote among routers lost by reasoning, since they share one time server.
+
+**Cost, and two histories.** A dead lease keeps its address and prefix for up to its length, as in 0.5.0. A router has the same disk and clock whether the power was off for two hours, or for two seconds with a time server that is ahead.
+With a wrong clock, a firm lease can still lose a conflict that it would have won.
+
+**Tests.** `OneClock.*`.

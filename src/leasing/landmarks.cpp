@@ -36,6 +36,14 @@ void Landmarks::write_new(Writer& file, table::Reading reading, const OutsideTim
   write(file, landmarks_.back());
 }
 
+std::optional<Duration> Landmarks::time_to(table::Reading deadline, const OutsideTime& time) const {
+  const auto landmark =
+      std::ranges::find(landmarks_, deadline.era, [](const Landmark& each) { return each.reading.era; });
+  const auto passed = landmark != landmarks_.end() ? time.since(landmark->time) : std::nullopt;
+  if (!passed) return std::nullopt;
+  return table::Ticks(int64_t{deadline.stamp} - landmark->reading.stamp) - *passed;
+}
+
 std::vector<table::Clock::FormerEra> Landmarks::date(const table::Clock& clock, Time now,
                                                      const OutsideTime& time) const {
   std::vector<table::Clock::FormerEra> dated;
@@ -43,7 +51,8 @@ std::vector<table::Clock::FormerEra> Landmarks::date(const table::Clock& clock, 
     const auto passed = time.since(landmark.time);
     const auto former =
         std::ranges::find(clock.former_eras(), landmark.reading.era, &table::Clock::FormerEra::era);
-    if (!passed || former == clock.former_eras().end()) continue;
+    if (!passed || time.boot == 0 || time.boot != landmark.time.boot || former == clock.former_eras().end())
+      continue;
     // Every lease is over by then, and the era's reading cannot overflow.
     const Duration counted = std::min<Duration>(*passed, 2 * kLongestLease);
     dated.push_back({former->left, former->era, now - counted - table::Ticks(landmark.reading.stamp)});

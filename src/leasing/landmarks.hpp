@@ -17,8 +17,10 @@ class Landmarks {
   void write_all(Writer& file) const;
   void write_new(Writer& file, table::Reading reading, const OutsideTime& time);
 
-  bool empty() const { return landmarks_.empty(); }
-  // Those of the clock's former eras that can be dated.
+  // Across a boot this goes by the wall clock.
+  std::optional<Duration> time_to(table::Reading deadline, const OutsideTime& time) const;
+  // Those of the clock's former eras that ran in this boot. Their leases are cut short on every router and
+  // for good, so no wall clock is trusted with that.
   std::vector<table::Clock::FormerEra> date(const table::Clock& clock, Time now,
                                             const OutsideTime& time) const;
 

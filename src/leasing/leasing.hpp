@@ -2,6 +2,7 @@
 
 #include "access/server.hpp"
 #include "leasing/conflicts.hpp"
+#include "leasing/forfeits.hpp"
 #include "leasing/nearby.hpp"
 #include "leasing/quorum.hpp"
 #include "leasing/stays.hpp"
@@ -71,6 +72,7 @@ class Leasing final : ownership::Environment {
   bool unlisted(Mac phone) const override { return helpers_.server.unlisted(phone); }
   bool saving(Ipv4 address) const override { return helpers_.store.saving(address); }
   bool still_tentative(const access::LeaseRequest& request) const override;
+  bool ran_out(const Claim& record) const override;
   bool quorum_in_reach() const override { return helpers_.quorum.in_reach(); }
   bool merging() const override { return !merged_within(0s); }
   bool merged_within(Duration time) const override;
@@ -100,7 +102,7 @@ class Leasing final : ownership::Environment {
   void report_barred(Mac phone, Ipv4 address) override { helpers_.conflicts.on_use(phone, address); }
 
   void publish_disk();
-  void date_eras();
+  void await_wall_clock();
   void watch_merge();
   void save_ring();
   void save_ring_soon();
@@ -115,6 +117,7 @@ class Leasing final : ownership::Environment {
   uint32_t agreed_size_ = 0;  // as the Store has it
   ownership::Ownership ownership_;
   Stays stays_;
+  Forfeits forfeits_{context_, *this};
   Nearby nearby_{context_, table_, mesh_, helpers_.store};
   TableCopy copy_{context_, table_, readiness_, helpers_.store};
   std::map<std::optional<Mac>, Timer> timers_;  // one for each open exchange, and the steward's

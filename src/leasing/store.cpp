@@ -235,8 +235,9 @@ void Store::read_border(Reader& in) {
 }
 
 Store::ClockState Store::clock_state() const {
-  return {clock_.era(), clock_.eras_to_save().size(),
-          context_.host.outside_time().value_or(OutsideTime{}).synchronised};
+  const OutsideTime time = context_.host.outside_time().value_or(OutsideTime{});
+  return {clock_.era(), clock_.eras_to_save().size(), time.synchronised,
+          std::chrono::floor<Seconds>(time.wall - time.uptime)};
 }
 
 // Time that passes after this entry is not counted, which only leaves those clocks further behind.

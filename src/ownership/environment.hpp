@@ -61,6 +61,8 @@ class Environment {
   virtual bool saving(Ipv4 address) const = 0;              // a record of it is on its way to the disk
   // For a phone whose claim is tentative here: no fragment of ten can have promoted it unseen.
   virtual bool still_tentative(const access::LeaseRequest& request) const = 0;
+  // By the wall clock, which may be wrong. So that frees no address.
+  virtual bool ran_out(const Claim& /*record*/) const { return false; }
   virtual bool quorum_in_reach() const = 0;
   // Its fragment has only just come to have ten routers, and the others' leases are still on their way.
   virtual bool merging() const = 0;

@@ -70,7 +70,7 @@ bool declined_by(const Environment& env, Mac phone, Ipv4 address) {
 
 // A claim outlasts its lease a little, and a phone that starts from DISCOVER in that time is a new one.
 bool renews_firm(const Environment& env, const LeaseRequest& request, const Standing& standing) {
-  if (!standing.own || !standing.own->firm()) return false;
+  if (!standing.own || !standing.own->firm() || env.ran_out(*standing.own)) return false;
   if (!request.has_no_lease()) return true;
   // The tentative claim that this very request has made does not count.
   Time lapses = Time::min();

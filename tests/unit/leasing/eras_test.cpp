@@ -292,15 +292,43 @@ struct OneClock : DeadLease {
   uint32_t boot = 1;
 };
 
-TEST_F(OneClock, DatesEveryDiskOnceItIsSynchronisedAgain) {
+TEST_F(OneClock, MakesADeadLeaseYieldOnceItIsSynchronisedAgain) {
   ++boot;
   synchronised = false;
+  cut(0);
+  posts[0].router.reset();
+  posts[0].disk.clear();
   black_out_for(2h);
   black_out();
+  Phone& next = join(2, gone->address, 0);
+  mend(0);
+  run(10s);
   ASSERT_TRUE(lease(0, *gone).holder);
   synchronised = true;
   run(10s);
-  expect_that_nobody_has_it();
+  for (size_t index = 0; index < posts.size(); ++index) EXPECT_TRUE(lease(index, next).holder) << index;
+}
+
+TEST_F(OneClock, RenewsNoDeadLeaseAsFirmInASmallFragment) {
+  ++boot;
+  cut(7);
+  black_out_for(2h);
+  roam(*gone, 9);
+  const int acks = gone->acks;
+  ask_for_lease(*gone);
+  ASSERT_TRUE(run_until(4s, [&] { return gone->acks > acks; }));
+  EXPECT_LE(gone->leased, 2min);
+}
+
+TEST_F(OneClock, ThatIsWrongAfterABootLosesNoLease) {
+  ++boot;
+  wall_error = 2h;
+  black_out();
+  for (size_t index = 0; index < posts.size(); ++index) {
+    ASSERT_EQ(posts[index].router->leases(gone->mac).size(), 1U) << index;
+    EXPECT_EQ(lease(index, *gone).state, LeaseView::State::firm);
+    EXPECT_GT(lease(index, *gone).remaining, 55min);
+  }
 }
 
 TEST_F(OneClock, DatesEveryDiskIfOnlyItsDaemonWasDown) {

@@ -34,6 +34,7 @@ class Street : public testing::Test {
     Seconds promised{};   // the longest lifetime of a prefix in any of them
     int acks = 0;
     uint32_t mask = 0;  // in the last of them
+    Seconds leased{};   // likewise
     std::function<void()> on_ipv6_probe;
   };
 
@@ -273,6 +274,7 @@ class Street : public testing::Test {
       ++to.acks;
       for (size_t option = 282; field(option, 1) != 255; option += 2 + field(option + 1, 1)) {
         if (field(option, 1) == 1) to.mask = field(option + 2, 4);
+        if (field(option, 1) == 51) to.leased = Seconds(field(option + 2, 4));
       }
     }
     if (type == 0x86dd && field(54, 1) == 134) {

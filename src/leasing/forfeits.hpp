@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/context.hpp"
+#include "ownership/environment.hpp"
+
+namespace tidemesh::leasing {
+
+// Releases a lease that would beat a running one, if this router has reason to think it over: its phone has
+// since started afresh here, or the wall clock says so. That frees no address, and the phone's next request
+// would undo it.
+class Forfeits {
+ public:
+  static constexpr size_t kMaxPhones = 4096;
+  static constexpr size_t kMaxWaiting = 4096;
+
+  Forfeits(Context& context, ownership::Environment& env) : context_(context), env_(env) {}
+
+  void on_request(const access::LeaseRequest& request);
+  void review(Ipv4 address);
+
+ private:
+  bool replaced(const table::Claim& lease) const;
+  std::optional<Mac> forfeited_by(Ipv4 address) const;
+
+  Context& context_;
+  ownership::Environment& env_;
+  std::map<Mac, Time> began_afresh_;  // at most kMaxPhones; the oldest go first
+  std::set<Ipv4> waiting_;            // at most kMaxWaiting, until the table has finished its merge
+  Timer timer_;
+};
+
+}  // namespace tidemesh::leasing
