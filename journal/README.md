@@ -317,6 +317,7 @@ found later. Those that are still open are among the [known issues](../README.md
 - [The portal and the resolver were out of reach](bug-portal-lost-with-the-uplink.md)
 - [With no way out, a new connection hung](bug-no-way-out-hangs.md)
 - [IPv6 that was routed to two borders lost half its connections](bug-ipv6-by-another-border.md)
+- [A packet's IPv6 fragments went to different borders](bug-fragments-part-between-borders.md)
 - [A border with only IPv4 showed as `doubtful`](bug-ipv4-border-shows-doubtful.md)
 - [A power cut just after a switch undid it](bug-power-cut-undoes-a-switch.md)
 - [What no router can know about a connection](limits-of-exits.md)

@@ -14,6 +14,14 @@
 
 **Cost.** Such answers cross the mesh twice. With several borders that carry IPv6, DNS answers, fragments and strangers' packets for a leased prefix are copied too. With one, nothing changes.
 
-**What is left.** IPv6 that comes by a tunnel beside the uplink is not copied.
+**Three more losses** were found by the uplinks tester (a model). `test_an_answer_finds_the_border_that_knows_it` failed for each.
+
+| Lost | Cause | Fix |
+|---|---|---|
+| Long answers, at a narrow link past the first hop | The error went to the disguised source. | `send_error` restores it. |
+| All, at a bridge with `br_netfilter` | `uplink_in` skipped all its work for a packet that must not be latched. | It skips only the latch. |
+| Those for a lamppost's own address | Only phones' were copied. | They are copied too. |
+
+**What is left.** IPv6 that comes by a tunnel beside the uplink is not copied. A copy of 1,280 bytes does not fit a link of 1,280, and its sender may not be asked for less. The programs would have to split IPv6, which was not tried.
 
 **Tests.** `test_stray_answers.py`.

@@ -9,3 +9,6 @@
 **Cost.** A socket lookup for each IPv4 datagram from the uplink.
 
 **Test.** `test_a_socket_keeps_its_public_port_when_its_peer_speaks_first`.
+
+**The first fix missed three cases,** which the uplinks tester (a model) found. On a bridge, the firewall's first rule overwrote the verdict. With `br_netfilter`, `uplink_in` returned before it.
+And no fragment was judged, though the joined datagram keeps the priority of its first. The test has all three, and each failed before.

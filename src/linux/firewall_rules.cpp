@@ -141,8 +141,9 @@ void Chains::unlatch() {
 void Chains::arriving() {
   rule("type filter hook prerouting priority raw - 10");
   // A bridge may run this chain before uplink_in, which must then set no latch.
-  rule("meta pkttype host iifname {uplink} meta iifkind \"bridge\" meta priority set {0}",
-       priority_text(bpf::kPassedFirewall));
+  rule(
+      "meta pkttype host iifname {uplink} meta iifkind \"bridge\" meta priority != {1} meta priority set {0}",
+      priority_text(bpf::kPassedFirewall), priority_text(bpf::kNoListener));
   rule("meta pkttype multicast iifname {{ {hub}, {uplink} }} jump unlatch");
   for (const Prefix& phone : stood_in_for_)
     rule("ip saddr {0} iifname {hub} ip saddr set {1}", to_string(phone),

@@ -106,11 +106,7 @@ def test_a_flushed_border_with_no_daemon_is_in_reach_and_leaves_no_bad_flow(net:
         assert far.recvfrom(9)[1][0] == PUBLIC
 
 
-@pytest.mark.parametrize("br_netfilter", [0, 1])
-def test_an_uplink_that_is_a_bridge_works_and_stays_closed(net: Network, br_netfilter: int) -> None:
-    server, border, lamp = district(net)
-    lan = add_lan6(net, border)
-    ip(server, "route add fd00::/8 via 2001:db8:ffff::1")
+def bridge_uplink(border: Router, br_netfilter: int) -> None:
     border.add_bridge("br-wan")
     border.settings["uplink"] = "br-wan"
     ip(border, "address flush dev wan0", "link set wan0 master br-wan",
@@ -119,6 +115,14 @@ def test_an_uplink_that_is_a_bridge_works_and_stays_closed(net: Network, br_netf
        f"route replace default via {SERVER6} dev br-wan")
     for family in ["iptables", "ip6tables"]:
         border.sysctl(f"net.bridge.bridge-nf-call-{family}", br_netfilter)
+
+
+@pytest.mark.parametrize("br_netfilter", [0, 1])
+def test_an_uplink_that_is_a_bridge_works_and_stays_closed(net: Network, br_netfilter: int) -> None:
+    server, border, lamp = district(net)
+    lan = add_lan6(net, border)
+    ip(server, "route add fd00::/8 via 2001:db8:ffff::1")
+    bridge_uplink(border, br_netfilter)
     phone = online_phone(net, border, lamp)
     knocks = [Knock(server, lan, LAN6), Knock(server, phone, phone.address6())]
     assert arrivals(knocks) == []

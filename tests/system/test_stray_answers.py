@@ -2,18 +2,61 @@
 
 import contextlib
 import socket
+from typing import Any, Iterator
 
 import pytest
 
-from rig import Network, Transfer, wait_for
+from rig import Network, Node, Transfer, wait_for
 from rig.border import POOL6, SERVER6, add_border
-from rig.providers import connect
+from rig.open_bug import open_bug, the_bug
+from rig.providers import connect, seen_as
 from test_beside_other_settings import ip
+from test_border import PUBLIC
 from test_border_firewall import online_phone
 from test_guards_fail_closed import district, heard
 from test_forwarding import tunnel
-from test_guards_without_daemon import Knock, arrivals
+from test_guards_without_daemon import Knock, arrivals, bridge_uplink
 from test_update_from_last_release import OLD
+
+
+class TwoBorders:
+    """A line of `first`, `lamp`, `middle` and `last`. Answers come by the first, and the phone is beside it."""
+
+    def __init__(self, net: Network, middle_mtu: int = 1500, bridged: bool = False, last_mtu: int = 1500,
+                 **settings: Any) -> None:
+        self.server, self.last, self.middle = district(net)
+        self.last.settings.update(settings)
+        self.first = add_border(net, self.server, "first", 3, ipv6=POOL6, **settings)
+        self.lamp = net.router("near", ipv6=POOL6)
+        net.link(self.first, self.lamp)
+        net.give_access(self.last)
+        for link, mtu in [(net.links[0], last_mtu), (net.link(self.lamp, self.middle), middle_mtu)]:
+            ip(link.a, f"link set {link.a_interface} mtu {mtu}")
+            ip(link.b, f"link set {link.b_interface} mtu {mtu}")
+        if bridged:
+            bridge_uplink(self.last, br_netfilter=1)
+        ip(self.server, f"route replace {POOL6} via 2001:db8:ffff::3")
+        self.phone = online_phone(net, self.first, self.lamp)
+        self.middle.start()
+        self.last.start()
+        net.settle(self.first, self.lamp, self.middle, self.last)
+
+    def answer_by_the_last(self, address: str) -> None:
+        ip(self.server, f"route add {address} via 2001:db8:ffff::1")
+
+    @contextlib.contextmanager
+    def flow(self, client: Node) -> Iterator[tuple[socket.socket, socket.socket, Any]]:
+        """Gives its two ends, and the client's address and port."""
+        near, far = (each.socket(socket.AF_INET6, socket.SOCK_DGRAM) for each in [client, self.server])
+        with near, far:
+            far.bind((SERVER6, 0))
+            wait_for("a question", lambda: near.sendto(b"?", far.getsockname()) and heard(far, 1))
+            yield near, far, far.recvfrom(1)[1]
+
+
+def wait_to_send(size: int, sender: socket.socket, receiver: socket.socket, to: Any) -> None:
+    wait_for(f"{size} bytes", lambda: sender.sendto(bytes(size), to) and heard(receiver, 1)
+             and len(receiver.recv(size + 1)) == size, 15)
 
 
 def test_ipv6_may_come_back_by_another_border(net: Network) -> None:
@@ -66,3 +109,29 @@ def test_only_answers_come_in_by_another_border(net: Network, kind: str) -> None
                 asker = far.recvfrom(1)[1]
                 wait_for("a long answer", lambda: far.sendto(bytes(3000), asker) and heard(near, 1))
         assert not arrivals([Knock(server, phone, own, 22 + size, size) for size in [5, 3000]])
+
+
+@pytest.mark.parametrize("bridged, for_a_router, middle_mtu, size", [
+    (True, False, 1500, 5), (False, True, 1500, 5), (False, False, 1340, 1350),
+    pytest.param(False, False, 1280, 1232, marks=open_bug("a copy needs 8 bytes more than IPv6's least MTU"))],
+    ids=["bridged-uplink", "for-a-router", "narrow-link", "narrowest-link"])
+def test_an_answer_finds_the_border_that_knows_it(net: Network, bridged: bool, for_a_router: bool,
+                                                  middle_mtu: int, size: int) -> None:
+    line = TwoBorders(net, middle_mtu, bridged)
+    line.lamp.wait_to_ping(SERVER6)
+    with line.flow(line.lamp if for_a_router else line.phone) as (near, far, asker):
+        wait_to_send(1, far, near, asker)
+        line.answer_by_the_last(asker[0])
+        with the_bug():
+            wait_to_send(size, far, near, asker)
+        assert not arrivals([Knock(line.server, line.lamp if for_a_router else line.phone, asker[0])])
+
+
+def test_a_packets_fragments_stay_together_at_the_narrowest_link(net: Network) -> None:
+    line = TwoBorders(net, last_mtu=1280, uplink_check="route")
+    with line.flow(line.phone) as (near, far, asker):
+        wait_to_send(1, far, near, asker)
+        wait_for("the nearer way out", lambda: seen_as(line.server, line.middle) == PUBLIC)
+        line.phone.roam(line.last)
+        for size in [100, 1400]:
+            wait_to_send(size, near, far, far.getsockname())

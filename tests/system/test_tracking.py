@@ -15,6 +15,7 @@ from test_beside_other_settings import ip
 from test_border import PUBLIC
 from test_border_firewall import on_both_kernels, online_phone
 from test_guards_fail_closed import district, heard
+from test_guards_without_daemon import bridge_uplink
 from test_update_from_last_release import OLD
 
 WEB = "203.0.113.80"
@@ -234,15 +235,20 @@ def test_one_phone_cannot_fill_a_borders_table_of_connections(net: Network) -> N
 
 
 @on_both_kernels
-def test_a_socket_keeps_its_public_port_when_its_peer_speaks_first(net: Network, kernel: str) -> None:
+@pytest.mark.parametrize("br_netfilter, size", [(None, 5), (0, 5), (1, 5), (None, 2000)],
+                         ids=["cable", "bridge", "filtering-bridge", "fragments"])
+def test_a_socket_keeps_its_public_port_when_its_peer_speaks_first(
+        net: Network, kernel: str, br_netfilter: int | None, size: int) -> None:
     server, border, lamp = district(net)
+    if br_netfilter is not None:
+        bridge_uplink(border, br_netfilter)
     phone = online_phone(net, border, lamp)
     near, stun, peer, own = (node.socket(kind=socket.SOCK_DGRAM) for node in [phone, server, server, border])
     with near, stun, peer, own:
         for end, address in [(stun, SERVER), (peer, SERVER), (own, PUBLIC)]:
             end.bind((address, 0))
         port = wait_for("the public port", lambda: seen_as(near, stun)[1])
-        peer.sendto(b"early", (PUBLIC, port))
+        peer.sendto(bytes(size), (PUBLIC, port))
         wait_for("the border's own service to be reached", lambda: seen_as(peer, own)[1])
         assert wait_for("the call", lambda: seen_as(near, peer)[1]) == port
 

@@ -72,6 +72,7 @@ INLINE int answer(__sk_buff* frame, const Packet& packet, const Address& from, _
 INLINE int send_error(__sk_buff* frame, Packet& packet, const Outcome& outcome) {
   constexpr __u32 kQuote = 128;  // which holds a QUIC connection id
   if (!may_send_error(frame, packet) || !unwrap(frame, packet)) return drop(no_error_sent);
+  if (is_marked_as_stray(packet) && !restore_source(frame, packet)) return drop(no_error_sent);
   struct {
     __u16 kind;
     __u16 checksum;

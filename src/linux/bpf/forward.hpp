@@ -134,10 +134,13 @@ INLINE Outcome forward(__sk_buff* frame, Packet& packet, __u8 ttl) {
   if (kEntrance != Entrance::hub && needs_hubs_route(frame, packet)) return {.snag = Snag::needs_hub};
   const __u32 added = wraps ? kWrappingBytes : 0;
   const __u32 length = bare_length(frame, packet) + added;
-  if (length > IPV6_MIN_MTU) {
+  // A packet's fragments must all reach one border, so a short one goes bare wherever a full one would.
+  const __u32 full = IPV6_MIN_MTU + added;
+  const __u32 room = packet.v6 && packet.fragment != 0 && length < full ? full : length;
+  if (room > IPV6_MIN_MTU) {
     const __u32 mtu = mtu_of(frame, hop.interface);
     if (mtu == 0) return {drop(no_route)};
-    if (length > mtu) {
+    if (room > mtu) {
       // IPv6 lets no link refuse so short a packet. It has no NAT, so the default routes will do.
       const bool goes_bare = kEntrance == Entrance::hub && packet.v6 && length - added <= IPV6_MIN_MTU;
       if (!goes_bare || !unwrap(frame, packet)) return {0, Snag::too_long, mtu - added};

@@ -74,21 +74,22 @@ INLINE int copy_bare_stray(__sk_buff* frame, Packet& packet, __u32 offset) {
 extern "C" SECTION("tc") int uplink_in(__sk_buff* frame) {
   if (frame->pkt_type != PACKET_HOST || is_of_a_vlan(frame)) return kPass;
   // With br_netfilter, a bridge has run the firewall's first rules already, and they do not run again.
-  if (priority_of(frame) == kPassedFirewall) return kPass;
+  const bool may_latch = priority_of(frame) != kPassedFirewall;
   if (frame->protocol != swapped<__u16>(ETH_P_IP) && frame->protocol != swapped<__u16>(ETH_P_IPV6))
     return kPass;
   Packet packet;
   const __u32 offset = tables.uplink_is_ethernet != 0 ? ETH_HLEN : offset_in_tunnel(frame);
   if (!packet.read(frame, offset)) {
-    latch(frame);
+    if (may_latch) latch(frame);
   } else if (!is_for_border(frame, packet)) {
     if (frame->tc_index != kCopiedIndex && is_stray(frame, packet)) {
       if (tables.uplink_is_ethernet == 0) return copy_bare_stray(frame, packet, offset);
       copy_stray(frame);
     }
+    if (!may_latch) return kPass;
     latch(frame);
     if (is_for_inner_address(packet)) disguise(frame, offset, packet);
-  } else if (!packet.v6 && packet.protocol == IPPROTO_UDP && packet.fragment == 0 &&
+  } else if (!packet.v6 && packet.protocol == IPPROTO_UDP && packet.payload != 0 &&
              has_no_listener(frame, packet)) {
     frame->priority = kNoListener;
   }

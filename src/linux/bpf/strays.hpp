@@ -27,9 +27,14 @@ INLINE bool move_byte(__sk_buff* frame, __u32 from, __u32 to) {
   return load(frame, from, byte) && store(frame, to, byte, BPF_F_RECOMPUTE_CSUM);
 }
 
+INLINE bool restore_source(__sk_buff* frame, Packet& packet) {
+  return move_byte(frame, kEndOfLabelAt, kSourceAt) && load(frame, kSourceAt, packet.source);
+}
+
 // The answers to a border's pings show where the prefix is routed, so they stay where they come.
 INLINE bool may_stray(const Packet& packet) {
   const __u32 to = index_of(packet, packet.destination);
+  if (to == kOutbound) return owner_of(packet, packet.destination) != tables.outbound;
   return host_entry(to) != 0 || (to == kCheckSource && packet.protocol == IPPROTO_TCP);
 }
 
@@ -78,8 +83,7 @@ INLINE int send_stray(__sk_buff* frame, Packet& packet, __u8 ttl) {
 
 INLINE int take_stray(__sk_buff* frame, Packet& packet) {
   if (tables.way_out != WayOut::open || tables.unlatched != 0 || !may_stray(packet)) return drop(no_route);
-  return unwrap(frame, packet) && move_byte(frame, kEndOfLabelAt, kSourceAt) ? come_in_latched(frame)
-                                                                             : drop(not_routable);
+  return unwrap(frame, packet) && restore_source(frame, packet) ? come_in_latched(frame) : drop(not_routable);
 }
 
 }  // namespace tidemesh::bpf
