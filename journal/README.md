@@ -263,6 +263,8 @@ found later. Those that are still open are among the [known issues](../README.md
 - [Surveys at once showed working routers as silent](bug-surveys-at-once.md)
 - [`--clean` left queues, and `sysupgrade` packed an update's program](bug-clean-and-sysupgrade-leave-things.md)
 - [`routers` showed no router's faults](bug-routers-hides-faults.md)
+- [`history` dated a grant too late after a blackout](bug-history-dates-a-grant-late.md)
+- [`restore` jammed after going back to 0.5.0](bug-restore-jams-at-the-last-release.md)
 - [A switch stopped a router that could not start again](bug-switch-stops-a-router-for-good.md)
 - [Settings that a router fell back to erased its history](bug-fallback-erases-history.md)
 - [A phone was thrown off in the middle of a DHCP exchange](bug-thrown-off-while-asking.md)

@@ -152,6 +152,8 @@ void restore(const std::string& source, const std::string& control_socket, IfFor
   const os::Fd turn = take_turn(control_socket + ".restore");
   decide_on_id(backup, state_dir, control_socket, if_foreign);
   if (status.value("history_days", Json()) == 0) backup.history.clear();
+  // That daemon would leave the file unmerged, and so hold up every later restore.
+  if (status.at("version") == "0.5.0") backup.files.erase(os::kForgottenFile.name);
   hand_over(backup, state_dir);
   if (backup.files.contains(os::kIdentityFile.name))
     fmt::print("This router takes the backup's id. With an operator's key, enrol it anew under that id.\n");

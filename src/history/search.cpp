@@ -202,8 +202,13 @@ When place(const Stay& stay, const Question& question) {
 std::vector<Stay> relevant(std::vector<Stay> stays, const Question& question) {
   std::ranges::stable_sort(stays, {}, [](const Stay& stay) { return std::pair(stay.from, stay.kind); });
   std::set<std::pair<Ipv4, std::optional<Mac>>> heard_then;
+  std::map<std::pair<Ipv4, std::optional<Mac>>, WallTime> heard_until;
   for (Stay& stay : stays) {
     stay.when = place(stay, question);
+    // Stamps stand still in a blackout, so they do not date a lease that was heard of before.
+    WallTime& heard = heard_until[{stay.address, stay.phone}];
+    if (stay.granted <= heard) stay.granted.reset();
+    heard = std::max(heard, stay.until);
     if (stay.when == When::then) heard_then.emplace(stay.address, stay.phone);
   }
   std::vector<Stay> kept;

@@ -278,6 +278,23 @@ TEST_F(HistoryTest, KnowsTheAgeOfALateLeaseWhenAskedByPhone) {
   EXPECT_THAT(names_in(ask(kBob, split, split)), ElementsAre("perhaps Bob"));
 }
 
+TEST_F(HistoryTest, DatesNoGrantByStampsThatStoodStillInABlackout) {
+  start();
+  const WallTime heard = run(5min);
+  flush();
+  now_ += 10min;
+  leases_[0].located = uptime_ - 1min;
+  start("second");
+  run(5min);
+  flush();
+  pass(1min);
+  leases_[0].located = kNever;
+  start("second");
+  const Findings findings = ask(kAddress, heard, run(5min));
+  ASSERT_THAT(names_in(findings), ElementsAre("then Ann", "then Ann"));
+  EXPECT_LE(findings.stays[1].granted.value_or(heard), heard);
+}
+
 TEST_F(HistoryTest, AnUndatedLeaseFromBeyondASplitMayBeAsOldAsTheSplit) {
   reach_ = {12, 12};
   start();
