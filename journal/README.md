@@ -296,6 +296,7 @@ found later. Those that are still open are among the [known issues](../README.md
 - [A late disk undid an update, and a `forget`](bug-late-disk-undoes-an-update.md)
 - [A confirmed order was undone by an earlier one](bug-later-order-is-undone.md)
 - [A lease that ran out in a blackout came back as firm](bug-lease-outlives-a-blackout.md)
+- [A router whose disk failed or was slow renewed no lease](bug-failed-disk-renews-nothing.md)
 - [A link's longer delay was taken for a queue](bug-longer-delay-is-taken-for-a-queue.md)
 - [Packets looped between two runs of a restarted border](bug-loop-between-runs.md)
 - [A loser that came back from across a split was misjudged](bug-loser-back-from-across-a-split.md)

@@ -32,6 +32,9 @@ That left three ways to be ready early, which a model found by reading and then 
 
 Word that expires by itself lost by reasoning: each hop's delay lengthens it, so it can circle for ever. The cost is 14 bytes in each write, and a start that is up to 4.5 s later if the newest copy's router dies during it.
 
+**The seventeenth power cut** in one lease's length lost the whole copy, as the record's tester (a model) showed. Each adds an era, the clock keeps 16, and the oldest was the one that dated the copy.
+An era now moves to the back of that queue whenever the copy is read, the further the more records it dates (`RemembersALeaseThatOnlyItsCopiesHaveThroughTwentyPowerCuts`). With running leases from over 16 eras, the copy still loses those of the least used.
+
 **Leads that were not followed,** from the same tester's reading. A router that was off until its era is forgotten, and has no clock, could publish a table of dead leases. A late disk's copy is dropped if it is read before the lease file.
 
 **What is left, and two histories for it.** A side forgets what it heard since its last write: 0.25 s, or 2 s under steady change. In one history the flood reaches the side, and the power goes before the sync ends. In the other the link failed a moment

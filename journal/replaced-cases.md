@@ -366,3 +366,4 @@ Another reader (a model), who wrote none of them, judged these.
 | `test_a_router_that_boots_alone_keeps_its_update`, for the tests of a lone border and a late neighbour (b33dcc43) | Stricter | Read. It has the assertions of both, and no router may now try earlier settings at all. |
 | `test_an_update_that_leaves_a_router_alone_after_a_power_cut_yields` is expected to fail (b33dcc43). | **Weaker,** since its fix was undone. It is a known issue again. | Read. It asks only that the neighbour hears the router in 90 s, and no longer for a fault. A fix should put that back. |
 | `OneClock.MakesADeadLeaseYieldOnceItIsSynchronisedAgain`, `RenewsNoDeadLeaseAsFirmInASmallFragment` and `ThatIsWrongAfterABootLosesNoLease`, for `DatesEveryDiskOnceItIsSynchronisedAgain` | **Narrower.** The dead lease must yield, and need not vanish, since [a wrong clock](bug-lease-outlives-a-blackout.md#one-wrong-clock-ended-every-lease) looks the same. | Not yet read |
+| The lab demands a renewal at a failed disk, and no longer counts that disk as a keeper after a restart. In `found-clone-discovers-in-vain` every disk fails. | Stricter on the answer. The lease is owed by the neighbours that [saved it](bug-failed-disk-renews-nothing.md). | Not yet read |

@@ -124,8 +124,14 @@ Duration Inquiry::answer_due(const Sight& request, Duration limit) const {
            timeline.disk_works(edge.to, request.t, due);
   };
   const auto edges = timeline.edges(request.router);
-  const bool can_save = timeline.disk_works(request.router, request.t, due) &&
-                        (std::ranges::none_of(edges, usable) || std::ranges::any_of(edges, saves));
+  const bool own_disk = timeline.disk_works(request.router, request.t, due);
+  const auto stands_in = [&](const Truth::Edge& edge) {
+    return saves(edge) && timeline.usable_throughout(edge.link, request.t, due);
+  };
+  const bool renews = winner(request.router, request.address, request.t) == request.phone &&
+                      ledger.use_at(request.phone, due) != nullptr;
+  const bool can_save = own_disk ? std::ranges::none_of(edges, usable) || std::ranges::any_of(edges, saves)
+                                 : renews && std::ranges::any_of(edges, stands_in);
   return can_save ? due : kForever;
 }
 

@@ -64,7 +64,12 @@ std::vector<Duty> duties(const Inquiry& inquiry, const Sight& ack, Duration unti
         return spread && kept && timeline.bound(keeper, router, t);
       };
       RouterIndex source = kNone;
-      if (passes_on(ack.router)) {
+      // Other routers' disks stand in for one that fails.
+      const bool had_disk = timeline.disk_works(ack.router, ack.asked, ack.t);
+      const bool alone = std::ranges::none_of(timeline.edges(ack.router), [&](const Truth::Edge& edge) {
+        return timeline.usable_sometime(edge.link, ack.asked, ack.t);
+      });
+      if (passes_on(ack.router) && (had_disk || alone || timeline.next_kill(ack.router, ack.t) > t)) {
         source = ack.router;
       } else if (!witnesses.empty() && std::ranges::all_of(witnesses, passes_on)) {
         source = witnesses.front();

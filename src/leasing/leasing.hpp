@@ -70,7 +70,9 @@ class Leasing final : ownership::Environment {
   bool located(Ipv4 address) const override { return table_.location(address).known(); }
   std::vector<RouterId> nearest_first() const override;
   bool unlisted(Mac phone) const override { return helpers_.server.unlisted(phone); }
-  bool saving(Ipv4 address) const override { return helpers_.store.saving(address); }
+  bool saving(Ipv4 address) const override {
+    return helpers_.store.saving(address) || helpers_.witness.saving(address);
+  }
   bool still_tentative(const access::LeaseRequest& request) const override;
   bool ran_out(const Claim& record) const override;
   bool quorum_in_reach() const override { return helpers_.quorum.in_reach(); }

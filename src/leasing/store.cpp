@@ -236,7 +236,8 @@ void Store::read_border(Reader& in) {
 
 Store::ClockState Store::clock_state() const {
   const OutsideTime time = context_.host.outside_time().value_or(OutsideTime{});
-  return {clock_.era(), clock_.eras_to_save().size(), time.synchronised,
+  return {clock_.era(), clock_.eras_to_save().size(),
+          clock_.former_eras().empty() ? 0 : clock_.former_eras().back().left, time.synchronised,
           std::chrono::floor<Seconds>(time.wall - time.uptime)};
 }
 
@@ -631,7 +632,8 @@ void Store::answer(std::string_view error) {
     for (const auto& [record, done] : syncing_) keep(record);
   } else {
     put_notes_off();
-    context_.problem("disk_errors", fmt::format("cannot save leases, so none is acknowledged: {}", error));
+    context_.problem("disk_errors",
+                     fmt::format("cannot save leases, so no new one is acknowledged: {}", error));
   }
   writing_.clear();
   for (const auto& [record, done] : std::exchange(syncing_, {})) done(error.empty());

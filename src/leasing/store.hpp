@@ -116,8 +116,9 @@ class Store {
   bool unwritten(const Claim& record) const;  // or it may be
   bool erase_loan(const Claim& loan);
   void encode(Writer& file, const Claim& record) const;
-  // The era, how many are saved, whether the wall clock is synchronised, and when it has the machine boot.
-  using ClockState = std::tuple<table::Era, size_t, bool, Seconds>;
+  // The era, how many are saved and the last to be dropped, whether the wall clock is synchronised, and when
+  // it has the machine boot.
+  using ClockState = std::tuple<table::Era, size_t, table::Stamp, bool, Seconds>;
   ClockState clock_state() const;
   void encode_clocks(Writer& file);
   void read_clocks(Reader& in);

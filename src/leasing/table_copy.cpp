@@ -49,14 +49,20 @@ void TableCopy::write_afresh() {
 size_t TableCopy::take_in(Bytes file) {
   size_t shared = 0;
   if (file.empty()) return shared;
+  std::map<table::Era, size_t> records_by_era;
+  size_t running = 0;
   read_copies(file, context_, [&](const Claim& filed) {
     const Claim record = dated(filed, table_.clock());
     if (!table_.clock().time_of(record.deadline) || record.until <= context_.now) return;
+    ++records_by_era[record.deadline.era];
+    ++running;
     const table::ClaimList held = table_.claims().at(record.address);
     shared += std::ranges::count(held, record.name(), &Claim::name);
     if (accounts_for(held, record)) return;
     if (unpublished_.size() < kMaxCopiedRecords) unpublished_.push_back(record);
   });
+  // Each blackout adds an era, and the clock has room for few.
+  for (const auto& [era, records] : records_by_era) table_.keep_era(era, Seconds(1h) * records / running);
   // Each router begins at its own seat, and soon comes to what the next has published. Endings go first.
   std::ranges::sort(unpublished_, {}, [&](const Claim& record) {
     return std::tuple(record.address.value - own_seat_->value, !record.ended(), record.name(),

@@ -10,6 +10,8 @@ constexpr size_t kCandidates = 8;
 // A link that already works, but has not been noticed, comes up within this time. The flood crosses one
 // sooner.
 constexpr Duration kLinkWait = 900ms;
+// A phone that reconnects gives its lease up after 5 s.
+constexpr Duration kSlowDisk = 1s;
 
 }  // namespace
 
@@ -21,7 +23,7 @@ void Witness::on_neighbour_up(babel::NeighbourId neighbour, RouterId id) {
   }
 }
 
-void Witness::find(const Claim& record, Done done) {
+uint32_t Witness::open(const Claim& record, Done done) {
   // There are more searches than exchanges, so the oldest has most likely been abandoned.
   if (searches_.size() == kMaxSearches) finish(searches_.begin()->first, false);
   const uint32_t number = next_search_++;
@@ -29,7 +31,52 @@ void Witness::find(const Claim& record, Done done) {
   search.record = record;
   search.done = std::move(done);
   search.began = context_.now;
-  ask(number);
+  return number;
+}
+
+void Witness::find(const Claim& record, Done done) {
+  const auto begun = std::exchange(half_done_, std::nullopt);
+  if (!begun) return ask(open(record, std::move(done)));
+  Search& search = searches_.at(*begun);
+  search.done = std::move(done);
+  search.began = context_.now;
+  search.tries = 0;
+  // Only a search that has a stand-in can end at once, and the caller is not to be called back.
+  search.stand_in ? context_.after(search.retry, 0s, [=, this] { ask(*begun); }) : ask(*begun);
+}
+
+void Witness::save_anywhere(const Claim& record, Done done) {
+  const uint32_t number = open(record, std::move(done));
+  Search& search = searches_.at(number);
+  search.first = Search::First::saving;
+  context_.after(search.retry, kSlowDisk, [=, this] { ask(number); });
+  store_.save(record, [=, this](bool saved) {
+    const auto found = searches_.find(number);
+    if (found == searches_.end()) return;
+    if (found->second.first == Search::First::saved) return saved ? finish(number, true) : void();
+    found->second.first = Search::First::failed;
+    saved ? on_first_copy(number) : ask(number);
+  });
+}
+
+bool Witness::saving(Ipv4 address) const {
+  return std::ranges::any_of(searches_, [&](const auto& entry) {
+    return entry.second.first != Search::First::saved && entry.second.record.address == address;
+  });
+}
+
+// The search stays open, since a router that has been asked already may be about to answer.
+void Witness::on_first_copy(uint32_t number) {
+  Search& search = searches_.at(number);
+  search.first = Search::First::saved;
+  half_done_ = number;
+  std::exchange(search.done, nullptr)(true);
+  if (std::exchange(half_done_, std::nullopt)) searches_.erase(number);
+}
+
+// This router's own disk has the last word.
+void Witness::give_up(uint32_t number) {
+  if (searches_.at(number).first != Search::First::saving) finish(number, false);
 }
 
 // The backoff of tries into a dead link must not hold up a router that is now alone, or soon has a link
@@ -63,11 +110,17 @@ void Witness::ask(uint32_t number) {
   const Duration waited = context_.now - search.began;
   if (waited >= ownership::Granter::kExchangeLife / 2) {
     context_.problem("no_witness", "no nearby router could save a lease, so it was not acknowledged");
-    return finish(number, false);
+    return give_up(number);
   }
-  if (neighbours_.empty() && waited >= kLinkWait) return finish(number, true);
+  if (neighbours_.empty() && waited >= kLinkWait)
+    return search.first == Search::First::saved ? finish(number, true) : give_up(number);
   // One at a time, since each copy costs a page of flash.
-  const std::vector<Anchor> nearest = candidates(search.tries);
+  std::vector<Anchor> nearest = candidates(search.stand_in ? SIZE_MAX : search.tries);
+  if (search.stand_in) {
+    // One other router's disk is all that is promised.
+    std::erase(nearest, *search.stand_in);
+    if (nearest.empty() || waited >= kSlowDisk) return finish(number, true);
+  }
   Duration wait = kLinkWait / 8;
   if (!nearest.empty()) {
     const Anchor witness = nearest[search.tries % nearest.size()];
@@ -81,7 +134,7 @@ void Witness::ask(uint32_t number) {
 
 void Witness::finish(uint32_t number, bool kept) {
   const Done done = std::move(searches_.extract(number).mapped().done);
-  done(kept);
+  if (done) done(kept);
 }
 
 void Witness::on_message(RouterId from, const Keep& keep) {
@@ -102,8 +155,16 @@ void Witness::on_message(RouterId from, const Keep& keep) {
   });
 }
 
-void Witness::on_message(RouterId /*from*/, const Kept& kept) {
-  if (searches_.contains(kept.search)) finish(kept.search, true);
+void Witness::on_message(RouterId from, const Kept& kept) {
+  const auto found = searches_.find(kept.search);
+  if (found == searches_.end()) return;
+  Search& search = found->second;
+  if (search.first != Search::First::saved) {
+    search.stand_in = mesh_.find(from);
+    on_first_copy(kept.search);
+  } else if (!search.stand_in || search.stand_in != mesh_.find(from)) {
+    finish(kept.search, true);
+  }
 }
 
 }  // namespace tidemesh::leasing

@@ -38,6 +38,9 @@ class Witness {
     if (neighbours_.empty()) start_again();
   }
 
+  // As Store::save, but if this router's disk fails or is slow, another's stands in for it.
+  void save_anywhere(const Claim& record, Done done);
+  bool saving(Ipv4 address) const;
   // Calls `done` later: with true when another router has synced the record, or when there is no other. If
   // too many searches are open, the oldest fails now.
   void find(const Claim& record, Done done);
@@ -51,12 +54,18 @@ class Witness {
     Done done;
     Time began;
     size_t tries = 0;
+    // While the record is on no disk yet: how this router's own stands.
+    enum class First : uint8_t { saved, saving, failed } first = First::saved;
+    std::optional<Anchor> stand_in;  // it has the first copy
     Timer retry;
   };
 
   void start_again();
   std::vector<Anchor> candidates(size_t tries) const;
   void ask(uint32_t number);
+  void give_up(uint32_t number);
+  void on_first_copy(uint32_t number);
+  uint32_t open(const Claim& record, Done done);
   void finish(uint32_t number, bool kept);
 
   Context& context_;
@@ -66,6 +75,7 @@ class Witness {
   std::map<babel::NeighbourId, RouterId> neighbours_;
   std::map<uint32_t, Search> searches_;  // at most kMaxSearches
   uint32_t next_search_ = 0;
+  std::optional<uint32_t> half_done_;  // its first copy is being reported, and find() may take it over
 };
 
 }  // namespace tidemesh::leasing

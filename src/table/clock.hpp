@@ -89,6 +89,13 @@ class Clock {
   FormerEra from_disk(Era era, Time epoch) const {
     return {static_cast<Stamp>(now() + Ticks(1h).count()), era, epoch};
   }
+  // Records are dated by that era, so it is dropped after the others that the next `ahead` brings.
+  void keep(Era era, Duration ahead) {
+    const auto known = std::ranges::find(former_, era, &FormerEra::era);
+    if (known == former_.end()) return;
+    known->left = from_disk(era, {}).left + std::chrono::floor<Ticks>(ahead).count();
+    std::ranges::sort(former_);
+  }
   // The table has had a claim, so some disk may have a deadline by this clock.
   void on_used() { used_ = true; }
 

@@ -26,6 +26,7 @@ void Readiness::on_paused() {
   wait_again(Stage::behind);
   since_ = context_.now;
   stalled_ = 0s;
+  has_served_ = false;
   if (!std::exchange(whole_, false)) return;
   was_whole_ = true;
   flood_.take_back_word();
@@ -91,7 +92,9 @@ bool Readiness::awaits_disks() {
 
 bool Readiness::has_heard_all() {
   if (!whole_ && table_in_reach()) return false;
-  if (!whole_ && reached_ < most_reached_ && context_.now < reached_most_ + kLongestFade) return false;
+  // One that was serving before those routers came has phones that wait for it.
+  const bool faded = reached_ < most_reached_ && context_.now < reached_most_ + kLongestFade;
+  if (!whole_ && !has_served_ && faded) return false;
   return !awaits_disks();
 }
 
@@ -121,6 +124,7 @@ Readiness::Step Readiness::advance() {
     expect(most_reached_);
   }
   stage_ = context_.now < formation_.over_at() || awaits_copies() ? Stage::informed : Stage::ready;
+  has_served_ = has_served_ || stage_ == Stage::ready;
   return stage_ == Stage::ready ? Step::ready : Step::none;
 }
 

@@ -66,6 +66,7 @@ class Readiness {
   const Formation& formation_;
   Stage stage_ = Stage::behind;
   bool whole_ = false;
+  bool has_served_ = false;  // since its start or last pause
   bool draining_ = false;
   Time since_;
   Duration stalled_{};  // since then

@@ -33,6 +33,7 @@ class Table {
   // Takes the clock up from the stamps of what was on the disk.
   void resume(std::span<const Claim> disk, const SavedClocks& saved);
   void remember(std::span<const Clock::FormerEra> eras);
+  void keep_era(Era era, Duration ahead) { clock_.keep(era, ahead); }
   Absences& absences() { return absences_; }
   const Claims& claims() const { return claims_; }
   Standing standing(Mac phone, Ipv4 address) const { return {claims_.at(address), phone, context_.now}; }

@@ -6,31 +6,13 @@ import time
 from rig import Network, wait_for
 from rig.border import POOL6
 from rig.open_bug import open_bug, the_bug
-from rig.station import ACK, DISCOVER, REQUEST, Station
-from rig.tracing import traced
+from rig.station import ACK, REQUEST, Station
 from rig.updating import begin_another_boot
 from test_guards_fail_closed import served_phone
 
 # Whatever the state of this machine's clock.
 UNSYNCHRONISED = ["strace", "-Df", "--seccomp-bpf", "-o/dev/null", "-etrace=/adjtime",
                   "-einject=/adjtime:error=EPERM"]
-
-
-@open_bug("a lease's save waits for the sync that is under way, and then for its own")
-def test_a_phone_that_reconnects_at_a_slow_disk_is_answered_in_five_seconds(net: Network) -> None:
-    slow, first = routers = net.line(2)
-    net.start(*routers)
-    phone, file = net.phone("phone", first), slow.folder / "state/leases"
-    earlier, later = stations = [Station(phone, f"02:00:00:00:40:0{number}") for number in range(2)]
-    addresses = [station.ask(DISCOVER).address for station in stations]
-    phone.associate(slow)
-    with traced(slow, "-f", "-e", "trace=fdatasync", "-e", "inject=fdatasync:delay_exit=2600ms"):
-        size, start = file.stat().st_size, time.monotonic()
-        earlier.send_dhcp(REQUEST, addresses[0])
-        wait_for("the write", lambda: file.stat().st_size != size)
-        assert later.ask(REQUEST, addresses[1]).kind == ACK
-        with the_bug():
-            assert time.monotonic() - start < 5
 
 
 @open_bug("only hostapd can prompt a phone to ask again")

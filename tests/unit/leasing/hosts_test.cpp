@@ -70,6 +70,19 @@ TEST_F(LitSide, RemembersEveryLeaseThatItKnewThroughTwoPowerCuts) {
   }
 }
 
+TEST_F(SideOfASplit, RemembersALeaseThatOnlyItsCopiesHaveThroughTwentyPowerCuts) {
+  const Phone& guest = join(1, address(100), 0);
+  run(5s);
+  cut(9);
+  for (uint16_t cuts = 0; cuts < 20; ++cuts) {
+    for (const size_t index : {10, 11}) start(index);
+    run(6s);
+    join(200 + cuts, address(1001 + cuts), 11);
+    run(2s);
+  }
+  EXPECT_FALSE(posts[11].router->leases(guest.mac).empty());
+}
+
 TEST_F(LitSide, RemembersRenewalsAndEndings) {
   grow_older(40min);
   ask_for_lease(*walkers[0]);
