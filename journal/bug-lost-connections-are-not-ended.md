@@ -25,8 +25,20 @@ A later tester (a model) found that a border's answer from before its reboot was
 
 **Cost.** A handover has 9 more bytes for each open TCP connection in IPv4.
 
+## Listeners in IPv6, and lost pages
+
+These were found by reading, by models.
+
+| What showed | Cause | Fix | Test |
+|---|---|---|---|
+| A listener in IPv6 was never told that its only exit was lost. | A prod needs both addresses, and a page of ends has eight bytes for each connection. | Three more pages in the same map hold the rest, so edits and restarts treat them alike. | `test_a_listener_in_ipv6_is_told_that_its_only_exit_is_lost` |
+| It hung after its border lost power. | The firewall took the server's segments for unasked. | An untranslated connection is prodded four times when its exit reboots or changes. Only the reboot is tested. | `test_a_listener_in_ipv6_goes_on_after_its_border_has_lost_power` |
+| 59 of 200 connections had no ends after a roam. | A page of hints was lost, and nothing asked for it. | A page with ends is repeated until its receipt comes. The new router could not ask for it, since with one border it expects nothing. | `NeedsTheEndsInEveryPageOfAHandoverSoALostOneIsRepeated` |
+
+**Cost.** 3 kB of the kernel's memory for each page of a phone with TCP in IPv6, a lookup for each such segment, 29 bytes of a handover for each connection, and a receipt for each page.
+A router of 0.5.0 sends no receipt, and so gets those pages five times.
+
 ## Still open
 
-- **A listener in IPv6.** A prod needs both whole addresses, which is 36 bytes where a page of ends has 8. It needs a map of its own, a list in the handover, and a way to pass it to the next daemon.
 - **Downloads that stall in a crowd.** One simulated `crowd --routers 100 --phones 2000 --seconds 40 --seed 23413` had five stalls of over 5 s in 65, with no refusal or inquest. All were at the one phone with 86 downloads.
   The one that never resumed had stopped 6 s before its roam, and its time ran out 3 s after. That points to TCP's backoff within a phone's share, and not to exits. Real daemons were not traced.

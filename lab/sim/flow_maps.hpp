@@ -23,7 +23,8 @@ class FlowMaps : public bpf::FlowStore {
     if (side == FlowSide::let_out) let_out_.erase(address.value);
     for (uint32_t page = 0; side == FlowSide::hosted && page < bpf::kPages; ++page) {
       hosted_.erase(bpf::page_key(address.value, page));
-      ends_.erase(bpf::page_key(address.value, page));
+      for (uint32_t word = 0; word < bpf::ends_words; ++word)
+        ends_.erase(bpf::page_key(address.value, bpf::page_of_ends(page, word)));
     }
   }
 
@@ -47,6 +48,7 @@ class FlowMaps : public bpf::FlowStore {
   }
 
   void note_greeting(Ipv4 phone) { hosted_[phone.value].homecoming.hear(flow_clock()); }
+  void note_association(Ipv4 phone) { hosted_[phone.value].homecoming.prove_absence(); }
 
   bpf::Passage let_flow_out(Ipv4 phone, const bpf::Leaving& packet) {
     bpf::FlowSet& set = let_out_[phone.value];

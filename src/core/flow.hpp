@@ -19,6 +19,14 @@ struct TcpEnds {
   auto operator<=>(const TcpEnds&) const = default;
 };
 
+// The same in IPv6, but for its phone's subnet.
+struct TcpEnds6 {
+  Ipv6 peer;
+  uint64_t interface = 0;  // the rest of the phone's address
+  uint32_t ports = 0;
+  bool operator==(const TcpEnds6&) const = default;
+};
+
 struct TcpConnection {
   Ipv4 phone;
   TcpEnds ends;
@@ -42,9 +50,11 @@ struct Flow {
   bool half_closed = false;
   std::optional<TcpEnds> ends{};
   bool closed_by_peer = false;  // if it is half closed
+  std::optional<TcpEnds6> ends6{};
 
   bool v4() const { return (fingerprint & 1) != 0; }
   bool tcp() const { return (fingerprint & 2) != 0; }
+  bool can_be_prodded() const { return (ends || ends6) && !closing; }
   // The fingerprint of an overflow, which stands for all the flows of a kind that found no room.
   uint32_t kind() const { return fingerprint % 4; }
   bool overflow() const { return fingerprint == kind(); }

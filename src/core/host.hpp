@@ -129,7 +129,7 @@ class Forwarding {
   // What this border's NAT knows of it, if that can be found out.
   virtual std::optional<NatState> tracking(const TcpConnection& /*connection*/) { return std::nullopt; }
   // Makes a hosted phone send a segment of it.
-  virtual void prod(const TcpConnection& /*connection*/) {}
+  virtual void prod(Ipv4 /*phone*/, const Flow& /*connection*/) {}
 
   // The packet that is being read has a right MAC, if any is needed. Unless `fresh`, it may be a replay.
   virtual void on_authentic(const NextHop& /*from*/, bool /*fresh*/) {}

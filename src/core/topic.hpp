@@ -62,6 +62,7 @@ enum class Topic : uint8_t {
   tracking,
   calls,
   calls_heard,
+  ends_heard,
   hand_flows = 88,
   want_flows,
   ask_border,

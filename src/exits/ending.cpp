@@ -10,12 +10,13 @@ constexpr Duration kLongerThanRestart = 5s;
 constexpr Duration kProdEvery = 1200ms;
 constexpr Duration kLongestProdPause = 30s;
 constexpr Duration kLongestBackoff = 130s;
+constexpr unsigned kIntroductions = 4;
 
 // A connection that has been ended is prodded instead. One that cannot be must stay ended until it next
 // sends.
 bool has_phone_probed(const Flow& flow) {
   if (!flow.tcp() || flow.state != Flow::State::ended) return true;
-  return !flow.ends && !flow.closing && flow.idle < kLongestBackoff;
+  return !flow.can_be_prodded() && !flow.closing && flow.idle < kLongestBackoff;
 }
 
 }  // namespace
@@ -61,17 +62,27 @@ void Exits::call_out(Guest& guest) {
 void Exits::check_translations(Guest& guest, const std::vector<Flow>& flows) {
   const Time last = std::exchange(guest.checked, context_.now);
   for (const Flow& flow : flows) {
-    if (!flow.ends || !flow.exit || flow.closing || flow.opening) continue;
+    if (!flow.can_be_prodded() || !flow.exit || flow.opening) continue;
     const Time forgot = outlook_.forgot_at(*flow.exit);
-    if (forgot >= last && forgot > context_.now - flow.idle - Waits::kPatience)
-      inquests_.open({guest.address, *flow.ends});
+    if (forgot < last || forgot <= context_.now - flow.idle - Waits::kPatience) continue;
+    if (flow.ends && outlook_.translates(*flow.exit)) inquests_.open({guest.address, *flow.ends});
+    introduce(guest, flow);
   }
 }
 
+// An untranslated connection can go on by a border that does not know it, but that lets nothing in for it
+// until the phone has sent something.
+void Exits::introduce(Guest& guest, const Flow& flow) {
+  if (!flow.can_be_prodded() || flow.opening) return;
+  if (flow.v4() && (flow.exit ? outlook_.translates(*flow.exit) : outlook_.binds(true))) return;
+  guest.prods_owed[flow.fingerprint] = kIntroductions;
+  prod_afresh(guest);
+}
+
 bool Exits::is_lost(const Guest& guest, const Flow& flow) const {
-  if (!flow.ends || flow.closing) return false;
+  if (!flow.can_be_prodded()) return false;
   return flow.state == State::ended ||
-         (flow.exit && inquests_.is_disowned({guest.address, *flow.ends}, *flow.exit));
+         (flow.exit && flow.ends && inquests_.is_disowned({guest.address, *flow.ends}, *flow.exit));
 }
 
 void Exits::prod_afresh(Guest& guest) {
@@ -81,15 +92,23 @@ void Exits::prod_afresh(Guest& guest) {
     context_.after(guest.prodding, delay, [this, &guest] { prod(guest); });
 }
 
-// Until each is reset. A phone whose socket has gone may never answer, so the pauses grow.
+// A lost one until it is reset. A phone whose socket has gone may never answer, so the pauses grow.
 void Exits::prod(Guest& guest) {
   if (guest.left != kNever) return;
   const Duration pause = std::clamp((context_.now - guest.prodded_since) / 8, kProdEvery, kLongestProdPause);
+  std::map<uint32_t, unsigned> owed = std::exchange(guest.prods_owed, {});
   for (const Flow& flow : forwarding_.flows(FlowSide::hosted, guest.address)) {
-    if (!is_lost(guest, flow)) continue;
-    const TcpConnection connection{guest.address, flow.ends.value()};
-    forwarding_.prod(connection);
-    if (flow.state != State::ended) inquests_.open(connection);
+    if (is_lost(guest, flow)) {
+      forwarding_.prod(guest.address, flow);
+      if (flow.state != State::ended) inquests_.open({guest.address, flow.ends.value()});
+    } else if (flow.can_be_prodded() && owed[flow.fingerprint] > 0) {
+      const bool gets_out =
+          outlook_.works(flow.exit ? flow.exit : outlook_.borders().best(flow.v4()), flow.v4());
+      if (gets_out) forwarding_.prod(guest.address, flow);
+      guest.prods_owed[flow.fingerprint] = owed[flow.fingerprint] - (gets_out ? 1 : 0);
+    } else {
+      continue;
+    }
     context_.after(guest.prodding, pause, [this, &guest] { prod(guest); });
   }
 }

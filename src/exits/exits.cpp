@@ -187,8 +187,10 @@ void Exits::take_news(Guest& guest, const std::vector<ToldFlow>& news, std::vect
     Flow* known = find(flows, flow.fingerprint);
     if (known == nullptr) known = &flows.emplace_back(flow);
     const std::optional<TcpEnds> ends = known->ends ? known->ends : flow.ends;
+    const std::optional<TcpEnds6> ends6 = known->ends6 ? known->ends6 : flow.ends6;
     if (outdates(flow, *known)) *known = flow;
     known->ends = ends;
+    known->ends6 = ends6;
     if (known->exit == flow.exit) guest.waits.resume(flow.fingerprint, context_.now - flow.waited);
   }
 }
@@ -243,6 +245,7 @@ void Exits::review(Guest& guest, std::vector<ToldFlow> news) {
   std::vector<Flow> changed;
   for (size_t i = 0; i < flows.size(); ++i) {
     if (i >= before.size() || flows[i] != before[i]) changed.push_back(flows[i]);
+    if (i < known.size() && flows[i].exit != known[i].exit) introduce(guest, flows[i]);
   }
   forwarding_.bind_flows(guest.address, changed, complete);
   release_unsure(guest, known, flows);

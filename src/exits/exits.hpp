@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <utility>
 
 #include "exits/canvass.hpp"
@@ -35,7 +36,7 @@ struct Arrival {
 // itself. This fetches those that began elsewhere, hands them on, and ends those whose exit is lost.
 class Exits {
  public:
-  using Message = std::variant<HandFlows, WantFlows, Orphans, LetOut, Tracked>;
+  using Message = std::variant<HandFlows, EndsHeard, WantFlows, Orphans, LetOut, Tracked>;
   using Probe = std::function<void(Mac phone, Ipv4 address)>;
 
   // The router's own flows come from `outbound`.
@@ -57,6 +58,7 @@ class Exits {
   void on_stalled(Duration stall);
   void on_unsure(UnsurePacket packet);
   void on_message(RouterId from, const HandFlows& handed);
+  void on_message(RouterId from, const EndsHeard& heard);
   void on_message(RouterId from, const WantFlows& wish);
   void on_message(RouterId from, const Orphans& orphans);
   void on_message(RouterId from, const LetOut& answer);
@@ -107,6 +109,8 @@ class Exits {
     std::optional<Heir> heir;
     std::optional<RouterId> latest_router;  // its heir, or the next that a merge has told of
     Timer handing_again;
+    std::bitset<UINT8_MAX + 1> receipts;  // from its heir
+    Timer repeating_ends;
     Binder handover;
     // From borders, with when each was heard, until it is known that no other has seen them since.
     std::vector<std::pair<Time, ToldFlow>> stale;
@@ -117,6 +121,7 @@ class Exits {
     Time checked = Time::min();  // for connections that their borders may have forgotten
     Timer calling_out;
     Time prodded_since;
+    std::map<uint32_t, unsigned> prods_owed;  // by connections in its set that their exits may not know
     Timer prodding;
     Timer review;
     Time review_due = kNever;
@@ -133,6 +138,7 @@ class Exits {
   void call_out(Guest& guest);
   void check_translations(Guest& guest, const std::vector<Flow>& flows);
   bool is_lost(const Guest& guest, const Flow& flow) const;
+  void introduce(Guest& guest, const Flow& flow);
   void prod_afresh(Guest& guest);
   void prod(Guest& guest);
   void review_soon(Ipv4 address);
@@ -146,7 +152,10 @@ class Exits {
   void look_at_backlog();
   void sweep();
   void forget(Ipv4 address);
+  HandFlows handover_for(const Guest& guest, RouterId to);
   void hand(const Guest& guest, RouterId to);
+  void await_receipts(Guest& guest);
+  void repeat_ends(Guest& guest, unsigned times);
   // Takes the news, and does all that is due.
   void review(Guest& guest, std::vector<ToldFlow> news = {});
   void take_borders_word(Guest& guest, const std::vector<Flow>& known, std::vector<ToldFlow>& news) const;

@@ -5,6 +5,16 @@ namespace tidemesh::exits {
 namespace {
 
 constexpr Duration kMergeBringsRoams = 1s;
+// All within the time for which a set is kept for an heir.
+constexpr Duration kRepeatEvery = 1s;
+constexpr unsigned kRepeats = 4;
+
+void keep_what_is_lacking(std::vector<ToldFlow>& told, const std::vector<Flow>& known) {
+  std::erase_if(told, [&](const Flow& flow) {
+    const Flow* ours = find(known, flow.fingerprint);
+    return !flow.can_be_prodded() || (ours != nullptr && (ours->can_be_prodded() || ours->closing));
+  });
+}
 
 }  // namespace
 
@@ -17,9 +27,9 @@ void Exits::on_moved(Ipv4 address, RouterId new_router, uint32_t version) {
   guest.latest_router = new_router;
   const std::vector<Flow> flows = forwarding_.flows(FlowSide::hosted, address);
   // With one border, the new router needs only the ends of the connections that it may have to prod.
-  const auto lasts = [](const Flow& flow) { return flow.ends && !flow.closing; };
-  if (!outlook_.wraps() && std::ranges::none_of(flows, lasts)) return;
+  if (!outlook_.wraps() && std::ranges::none_of(flows, &Flow::can_be_prodded)) return;
   hand(guest, new_router);
+  if (std::ranges::any_of(flows, &Flow::can_be_prodded)) await_receipts(guest);
   // At a merge, the route may not be there yet, and the phone may have walked on long ago.
   if (!outlook_.divided() || flows.empty() || !are_silent(flows)) return;
   context_.after(guest.handing_again, kMergeBringsRoams, [this, &guest] {
@@ -37,7 +47,7 @@ void Exits::on_located(Ipv4 address, RouterId router, bool same_phone) {
   }
 }
 
-void Exits::hand(const Guest& guest, RouterId to) {
+HandFlows Exits::handover_for(const Guest& guest, RouterId to) {
   const bool all = guest.complete && guest.heir && guest.heir->router == to;
   HandFlows handed{guest.address, all ? guest.heir->version : 0, {}, guest.phone};
   if (context_.now < guest.doubted_until)
@@ -46,21 +56,56 @@ void Exits::hand(const Guest& guest, RouterId to) {
     handed.flows.push_back(told(flow, may_have_worked_elsewhere(guest, flow)
                                           ? 0s
                                           : guest.waits.waited(flow.fingerprint, context_.now)));
-  for (const HandFlows& page : in_pages(std::move(handed))) mesh_.send_routed(to, encode(page));
+  return handed;
+}
+
+void Exits::hand(const Guest& guest, RouterId to) {
+  for (const HandFlows& page : in_pages(handover_for(guest, to))) mesh_.send_routed(to, encode(page));
+}
+
+// A connection that is idle would never show its new router that a page is missing.
+void Exits::await_receipts(Guest& guest) {
+  guest.receipts.reset();
+  context_.after(guest.repeating_ends, kRepeatEvery, [this, &guest] { repeat_ends(guest, kRepeats); });
+}
+
+void Exits::repeat_ends(Guest& guest, unsigned times) {
+  if (!guest.heir || times == 0) return;
+  const RouterId to = guest.heir->router;
+  HandFlows handed = handover_for(guest, to);
+  handed.complete_at = 0;
+  handed.repeated = true;
+  for (const HandFlows& page : in_pages(std::move(handed))) {
+    if (page.receipt == 0 || guest.receipts[page.receipt]) continue;
+    mesh_.send_routed(to, encode(page));
+    context_.after(guest.repeating_ends, kRepeatEvery,
+                   [this, &guest, times] { repeat_ends(guest, times - 1); });
+  }
+}
+
+void Exits::on_message(RouterId from, const EndsHeard& heard) {
+  const auto found = guests_.find(heard.address);
+  if (found != guests_.end() && found->second.heir && found->second.heir->router == from)
+    found->second.receipts.set(heard.receipt);
 }
 
 void Exits::on_message(RouterId from, const WantFlows& wish) {
   if (phone_at(wish.address) == wish.phone) hand(guests_.at(wish.address), from);
 }
 
-void Exits::on_message(RouterId /*from*/, const HandFlows& page) {
+void Exits::on_message(RouterId from, const HandFlows& page) {
   const auto found = guests_.find(page.address);
   if (found == guests_.end()) return;
   Guest& guest = found->second;
   // A location can outrun its claim, and be taken for that of the address's last holder.
   if (page.phone != Mac{} && page.phone != guest.phone) return;
   context_.count("exits.flows_taken_over", page.flows.size());
-  const HandFlows handed = guest.handover.add(page);
+  HandFlows handed = guest.handover.add(page);
+  if (page.receipt != 0) {
+    mesh_.send_routed(from, encode(EndsHeard{page.address, page.receipt}));
+    if (guest.heir && guest.heir->router != from) await_receipts(guest);
+  }
+  if (page.repeated) keep_what_is_lacking(handed.flows, forwarding_.flows(FlowSide::hosted, guest.address));
   const bool completes = !guest.vouched && handed.complete_at > guest.old_version;
   if (completes) {
     guest.complete = guest.vouched = true;

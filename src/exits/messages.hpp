@@ -7,6 +7,10 @@ namespace tidemesh {
 
 inline void put(Writer& out, const TcpEnds& ends) { out.u32(ends.peer.value).u32(ends.ports); }
 inline void get(Reader& in, TcpEnds& ends) { ends = {{in.u32()}, in.u32()}; }
+inline void put(Writer& out, const TcpEnds6& ends) {
+  out.put(ends.peer.bytes).u64(ends.interface).u32(ends.ports);
+}
+inline void get(Reader& in, TcpEnds6& ends) { ends = {{in.array<16>()}, in.u64(), in.u32()}; }
 inline void put(Writer& out, const TcpConnection& each) { put(out.u32(each.phone.value), each.ends); }
 inline void get(Reader& in, TcpConnection& each) { each = {{in.u32()}, {{in.u32()}, in.u32()}}; }
 
@@ -64,10 +68,10 @@ struct CallsHeard {
 
 // From a phone's old router to its new one.
 struct HandFlows {
+  template <typename Family>
   struct Ends {
-    static constexpr size_t kBytes = 9;
     uint8_t flow = 0;  // its place in the list
-    TcpEnds ends;
+    Family ends;
     auto fields() { return std::tie(flow, ends); }
   };
   // If it is one of several pages that are complete only together.
@@ -84,17 +88,29 @@ struct HandFlows {
     auto fields() { return std::tie(seconds, all_answered); }
   };
 
-  static constexpr size_t kOtherBytes = 32;
+  static constexpr size_t kOtherBytes = 35;
   static constexpr Topic kTopic = Topic::hand_flows;
   Ipv4 address;
   // The version of the location that took the phone away, if these have all its datagram flows; or else 0.
   uint32_t complete_at = 0;
   std::vector<ToldFlow> flows;
   Mac phone{};  // zeros from 0.5.0
-  std::vector<Ends> ends{};
+  std::vector<Ends<TcpEnds>> ends{};
   Part part{};
   Doubt doubt{};
-  auto fields() { return std::tie(address, complete_at, flows, phone, ends, part, doubt); }
+  std::vector<Ends<TcpEnds6>> ends6{};
+  uint8_t receipt = 0;    // what an EndsHeard is to name, if the page has ends
+  bool repeated = false;  // for want of that, so only the ends that are lacking count
+  auto fields() {
+    return std::tie(address, complete_at, flows, phone, ends, part, doubt, ends6, receipt, repeated);
+  }
+};
+
+struct EndsHeard {
+  static constexpr Topic kTopic = Topic::ends_heard;
+  Ipv4 address;
+  uint8_t receipt = 0;
+  auto fields() { return std::tie(address, receipt); }
 };
 
 // From the new router, if that does not come.

@@ -114,6 +114,10 @@ bool Outlook::binds(bool v4, ExitId exit) const {
   return v4 && (translates(exit) || translates(borders_.best(v4).value_or(exit)));
 }
 
+bool Outlook::works(std::optional<ExitId> exit, bool v4) const {
+  return exit && borders_.serves(*exit, v4) && borders_.find(*exit)->upstream.of(v4) == Upstream::working;
+}
+
 bool Outlook::keeps(ExitId exit, bool v4) const {
   return binds(v4, exit) ? borders_.serves(exit, v4) : trusts(exit, v4);
 }
@@ -130,11 +134,11 @@ bool Outlook::welcomes(ExitId exit, bool v4) const {
 
 Time Outlook::forgot_at(ExitId exit) const {
   const auto found = known_.find(exit);
-  return found != known_.end() && found->second.translates ? found->second.forgot : Time::min();
+  return found != known_.end() ? found->second.forgot : Time::min();
 }
 
 bool Outlook::has_lately_forgotten(ExitId exit) const {
-  return forgot_at(exit) > context_.now - kTimeToRefuse;
+  return translates(exit) && forgot_at(exit) > context_.now - kTimeToRefuse;
 }
 
 bool Outlook::divided() const { return binds(true) && (context_.now < merged_until_ || lacks_border()); }

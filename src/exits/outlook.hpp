@@ -22,13 +22,16 @@ class Outlook {
   // A flow of that family may be reset if it leaves by another exit than its own, or than that one.
   bool binds(bool v4) const;
   bool binds(bool v4, ExitId exit) const;
+  bool translates(ExitId exit) const;
+  // Its provider is known to answer in that family.
+  bool works(std::optional<ExitId> exit, bool v4) const;
   // The exit is fit for the flows that it has. One that it does not bind leaves at the first doubt.
   bool keeps(ExitId exit, bool v4) const;
   // And for one that it has not yet answered, which loses nothing by trying another.
   bool trusts(ExitId exit, bool v4) const;
   // And for new ones: only distance makes another the best.
   bool welcomes(ExitId exit, bool v4) const;
-  // When the exit was last found to have lost translations, or to have started so that it may have.
+  // When the exit was last found to have lost connections, or to have started so that it may have.
   Time forgot_at(ExitId exit) const;
   // Then a connection that it refuses was most likely its own.
   bool has_lately_forgotten(ExitId exit) const;
@@ -58,7 +61,6 @@ class Outlook {
   };
 
   void note_ways_out();
-  bool translates(ExitId exit) const;
 
   const Context& context_;
   const mesh::Borders& borders_;

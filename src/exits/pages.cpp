@@ -10,16 +10,33 @@ namespace {
 constexpr size_t kRoom = mesh::kMaxPayload - HandFlows::kOtherBytes;
 constexpr size_t kMostPages = (kMostFlows + kMaxFlows - 1) / kMaxFlows;
 
+size_t bytes_of_ends(const Flow& flow) { return flow.v4() ? 9 : 29; }
+
 // Gives the flows whose ends found no room.
 std::vector<ToldFlow> add_ends(HandFlows& page) {
-  const size_t most = (kRoom - page.flows.size() * ToldFlow::kBytes) / HandFlows::Ends::kBytes;
+  size_t room = kRoom - page.flows.size() * ToldFlow::kBytes;
   std::vector<ToldFlow> rest;
-  for (uint8_t index = 0; const ToldFlow& flow : page.flows) {
-    if (flow.ends && !flow.closing)
-      page.ends.size() < most ? page.ends.push_back({index, flow.ends.value()}) : rest.push_back(flow);
-    ++index;
+  for (uint8_t next = 0; const ToldFlow& flow : page.flows) {
+    const uint8_t index = next++;
+    if (!flow.can_be_prodded()) continue;
+    if (room < bytes_of_ends(flow)) {
+      rest.push_back(flow);
+      continue;
+    }
+    room -= bytes_of_ends(flow);
+    if (flow.ends) page.ends.push_back({index, *flow.ends});
+    if (flow.ends6) page.ends6.push_back({index, *flow.ends6});
   }
   return rest;
+}
+
+size_t fitting_with_ends(std::span<const ToldFlow> flows) {
+  size_t count = 0;
+  for (size_t bytes = 0; count < flows.size(); ++count) {
+    bytes += ToldFlow::kBytes + bytes_of_ends(flows[count]);
+    if (bytes > kRoom) break;
+  }
+  return count;
 }
 
 }  // namespace
@@ -43,11 +60,12 @@ std::vector<HandFlows> in_pages(HandFlows whole) {
     if (needed > 1 && !only_hints)
       page.part = {whole.complete_at, static_cast<uint8_t>(pages.size()), static_cast<uint8_t>(needed)};
     if (needed > 1 || only_hints) page.complete_at = 0;
-    const size_t most = only_hints ? kRoom / (ToldFlow::kBytes + HandFlows::Ends::kBytes) : kMaxFlows;
+    const size_t most = only_hints ? fitting_with_ends(rest) : kMaxFlows;
     const auto end = rest.begin() + static_cast<ptrdiff_t>(std::min(most, rest.size()));
     page.flows.assign(rest.begin(), end);
     rest.erase(rest.begin(), end);
     std::ranges::copy(add_ends(page), std::back_inserter(rest));
+    if (!page.ends.empty() || !page.ends6.empty()) page.receipt = pages.size() + 1;
     pages.push_back(std::move(page));
   }
   return pages;
@@ -56,7 +74,10 @@ std::vector<HandFlows> in_pages(HandFlows whole) {
 HandFlows Binder::add(const HandFlows& page) {
   HandFlows taken = page;
   for (const auto& [index, ends] : page.ends) {
-    if (index < taken.flows.size()) taken.flows[index].ends = ends;
+    if (index < taken.flows.size() && taken.flows[index].v4()) taken.flows[index].ends = ends;
+  }
+  for (const auto& [index, ends] : page.ends6) {
+    if (index < taken.flows.size() && !taken.flows[index].v4()) taken.flows[index].ends6 = ends;
   }
   taken.flows = heard(taken.flows);
   const auto [version, number, of] = page.part;

@@ -179,6 +179,7 @@ std::vector<Flow> Subject::flows(FlowSide /*side*/, Ipv4 /*address*/) {
   return {{.fingerprint = 1, .exit = 1},
           {.fingerprint = 5, .exit = 2, .idle = 30s},
           {.fingerprint = 9},
+          {.fingerprint = 6, .ends6 = TcpEnds6{}},
           {.fingerprint = 7, .ends = TcpEnds{}}};
 }
 

@@ -39,6 +39,7 @@ class AdminNode final : babel::Speaker::Listener, mesh::Mesh::Listener {
   mesh::Borders borders;
   admin::Admin admin;
   roaming::NextRadios next_radios;
+  std::function<void(RouterId, Topic, Reader&)> on_other_routed;
   size_t phones = 0;
   std::optional<RouterId> phone_at;  // where this router believes every address to be
 
@@ -78,7 +79,7 @@ class AdminNode final : babel::Speaker::Listener, mesh::Mesh::Listener {
   }
   void on_routed(RouterId from, Reader& in) override {
     const auto topic = static_cast<Topic>(in.u8());
-    dispatch(next_radios, from, topic, in);
+    if (!dispatch(next_radios, from, topic, in) && on_other_routed) on_other_routed(from, topic, in);
   }
 
   void on_rival_origin(const Prefix&, RouterId) override {}

@@ -11,7 +11,7 @@ from typing import Callable, Iterator
 import pytest
 
 from rig import Network, Phone, Router
-from rig.border import SERVER
+from rig.border import SERVER, SERVER6
 from rig.providers import Providers, connect
 
 TCP_RTO_MAX_MS = 44
@@ -136,6 +136,38 @@ def test_a_listener_that_has_roamed_is_told_that_the_only_border_has_rebooted(ne
         near.settimeout(40)
         with pytest.raises(ConnectionResetError):
             near.recv(1)
+
+
+@contextlib.contextmanager
+def listener_in_ipv6(net: Network) -> Iterator[tuple[Router, socket.socket, socket.socket]]:
+    """Gives its border and its two ends, after a roam and a restart of its new router."""
+    district = Providers(net)
+    phone = district.start()
+    near, far = connect(district.server, SERVER6, phone)
+    with near, far:
+        time.sleep(3)  # as above
+        phone.roam(district.lamps[1])
+        district.wait_for_exit(phone, district.borders[1])
+        district.lamps[1].stop()
+        net.start(district.lamps[1])
+        phone.wait_to_ping(SERVER6)
+        near.settimeout(60)
+        yield district.borders[2], near, far
+
+
+@pytest.mark.long
+def test_a_listener_in_ipv6_is_told_that_its_only_exit_is_lost(net: Network) -> None:
+    with listener_in_ipv6(net) as (border, near, _):
+        border.run("ip link set wan0 down")
+        with pytest.raises(ConnectionResetError):
+            near.recv(1)
+
+
+def test_a_listener_in_ipv6_goes_on_after_its_border_has_lost_power(net: Network) -> None:
+    with listener_in_ipv6(net) as (border, near, far):
+        lose_power(border)
+        far.send(b"news")
+        assert near.recv(9) == b"news"
 
 
 def test_an_uplink_that_loses_one_address_keeps_the_connections_of_another(net: Network) -> None:

@@ -14,7 +14,14 @@ __attribute__((always_inline)) inline PageKey page_key(__u32 owner, __u32 page) 
   return __u64{page} << 32 | owner;
 }
 
-// What fingerprint_of() was given for a connection in IPv4.
+// A connection's ends take a word in IPv4, and all of these in IPv6. Each has pages of its own.
+enum EndsWord : __u32 { peer_and_ports, peer_subnet, peer_middle, own_interface, ends_words };
+
+__attribute__((always_inline)) inline __u32 page_of_ends(__u32 page, __u32 word) {
+  return word * kPages + page;
+}
+
+// What fingerprint_of() was given for a connection.
 __attribute__((always_inline)) inline __u64 ends_of(__u32 peer, __u32 ports) {
   return __u64{peer} << 32 | ports;
 }
@@ -41,8 +48,7 @@ struct Spot {
   }
   // A guess takes no place.
   __attribute__((always_inline)) bool keeps_ends(__u32 fingerprint, Course course) const {
-    return fingerprint % kFlowKinds == (kFlowIsTcp | kFlowIsV4) &&
-           (course.action != Course::guess ? exists() : is_own());
+    return (fingerprint & kFlowIsTcp) != 0 && (course.action != Course::guess ? exists() : is_own());
   }
 
   __u64 word;

@@ -57,13 +57,44 @@ inline std::optional<TcpEnds> ends_in(Bytes packet, bool to_phone) {
   return to_phone ? TcpEnds{source, std::rotl(ports, 16)} : TcpEnds{destination, ports};
 }
 
+using EndsWords = std::array<__u64, ends_words>;
+
+inline std::vector<__u64> words_of_ends(const Flow& flow) {
+  if (flow.ends) return {ends_of(flow.ends->peer.value, flow.ends->ports)};
+  if (!flow.ends6) return {};
+  Reader peer(flow.ends6->peer.bytes);
+  const __u64 subnet = peer.u64();
+  const __u64 middle = peer.u32();
+  return {ends_of(peer.u32(), flow.ends6->ports), subnet, middle, flow.ends6->interface};
+}
+
+inline void set_ends(Flow& flow, const EndsWords& words) {
+  const auto peer = static_cast<uint32_t>(words[peer_and_ports] >> 32);
+  const auto ports = static_cast<uint32_t>(words[peer_and_ports]);
+  if (words[peer_and_ports] == 0 || fingerprint_of(!flow.v4(), 6, peer, ports) != flow.fingerprint) return;
+  if (flow.v4()) {
+    flow.ends = {{peer}, ports};
+  } else if (words[peer_subnet] != 0) {
+    const Buffer address = Writer().u64(words[peer_subnet]).u32(words[peer_middle]).u32(peer).take();
+    flow.ends6 = {{Reader(address).array<16>()}, words[own_interface], ports};
+  }
+}
+
 // Turns the core's flows into pages and back, for the daemon and the simulator. Each keeps the pages in its
 // own way, and also overrides choose_exits, phones_with_flows and forget_flows.
 class FlowStore : public Forwarding {
  public:
   struct Page {
+    // `read` is given each EndsWord and its page, and says whether there is one.
+    template <typename Read>
+    void read_ends(const Read& read) {
+      for (__u32 word = 0; word < ends_words; ++word) {
+        if (!read(word, ends.emplace_back()) && word <= peer_subnet) return ends.pop_back();
+      }
+    }
+
     FlowSet set;
-    PageEnds ends;
+    std::vector<PageEnds> ends{};  // by EndsWord, as far as any are needed
   };
 
   std::vector<Flow> flows(FlowSide side, Ipv4 address) final {
@@ -112,15 +143,17 @@ class FlowStore : public Forwarding {
   std::vector<Flow> list(const std::vector<Page>& pages) const {
     const __u32 beat = FlowSet::beat_of(flow_clock());
     std::vector<Flow> flows;
-    const auto add = [&](const FlowSet::Entry& entry, __u64 ends) {
-      if (entry.lives(beat)) flows.push_back(flow_of(entry, ends, beat));
+    const auto add = [&](const FlowSet::Entry& entry, std::span<const PageEnds> ends, __u32 row, __u32 way) {
+      if (!entry.lives(beat)) return;
+      EndsWords words{};
+      for (size_t word = 0; word < ends.size(); ++word) words.at(word) = ends[word].rows[row][way];
+      set_ends(flows.emplace_back(flow_of(entry, beat)), words);
     };
     for (const Page& page : pages) {
       for (__u32 row = 0; row < FlowSet::kRows; ++row) {
-        for (__u32 way = 0; way < FlowSet::kWays; ++way)
-          add(page.set.rows[row][way], page.ends.rows[row][way]);
+        for (__u32 way = 0; way < FlowSet::kWays; ++way) add(page.set.rows[row][way], page.ends, row, way);
       }
-      for (const FlowSet::Entry& rest : page.set.overflow) add(rest, 0);
+      for (const FlowSet::Entry& rest : page.set.overflow) add(rest, {}, 0, 0);
     }
     return flows;
   }
@@ -146,7 +179,7 @@ class FlowStore : public Forwarding {
     return entry.lives(beat) ? entry : FlowSet::Entry{};
   }
 
-  static Flow flow_of(const FlowSet::Entry& entry, __u64 ends, __u32 beat) {
+  static Flow flow_of(const FlowSet::Entry& entry, __u32 beat) {
     Flow flow{static_cast<uint32_t>(entry.fingerprint), exit_of(entry.exit), entry.idle(beat) * kBeat,
               static_cast<Flow::State>(entry.plain_state())};
     const bool in_between = entry.state == FlowSet::in_between;
@@ -154,8 +187,6 @@ class FlowStore : public Forwarding {
     flow.half_closed = entry.half_closed() != 0;
     flow.closed_by_peer = flow.half_closed && entry.used % 2 != 0;
     flow.opening = (in_between || entry.closing != 0) && !flow.half_closed && !flow.closing;
-    if (ends != 0 && fingerprint_of(false, 6, ends >> 32, ends) == flow.fingerprint)
-      flow.ends = {{static_cast<uint32_t>(ends >> 32)}, static_cast<uint32_t>(ends)};
     return flow;
   }
 
@@ -184,8 +215,10 @@ class FlowStore : public Forwarding {
       pages.front().set.take(&place, entry, beat);
     }
     place = entry;
-    if (flow.ends)
-      page.ends.at(flow.fingerprint, spot.offer()) = ends_of(flow.ends->peer.value, flow.ends->ports);
+    const std::vector<__u64> words = words_of_ends(flow);
+    if (page.ends.size() < words.size()) page.ends.resize(words.size());
+    for (size_t word = 0; word < words.size(); ++word)
+      page.ends[word].at(flow.fingerprint, spot.offer()) = words[word];
   }
 
   static std::vector<Edit> edits_between(Ipv4 address, const std::vector<Page>& before,
@@ -199,7 +232,10 @@ class FlowStore : public Forwarding {
     };
     for (__u32 page = 0; page < after.size(); ++page) {
       compare(Shelf::hosted, page, words_of(before[page].set), words_of(after[page].set));
-      compare(Shelf::ends, page, words_of(before[page].ends), words_of(after[page].ends));
+      for (__u32 word = 0; word < after[page].ends.size(); ++word) {
+        const PageEnds old = word < before[page].ends.size() ? before[page].ends[word] : PageEnds{};
+        compare(Shelf::ends, page_of_ends(page, word), words_of(old), words_of(after[page].ends[word]));
+      }
     }
     // A set is called complete only once all its flows are in.
     std::stable_partition(edits.begin(), edits.end(), [](const Edit& each) { return each.word < kEntries; });
@@ -226,8 +262,10 @@ class FlowStore : public Forwarding {
     for (Page page{}; pages.size() < kPages; page = {}) {
       const PageKey key = page_key(address.value, pages.size());
       if (!read_and_tidy(Shelf::hosted, key, page.set)) break;
-      read(Shelf::ends, key, &page.ends);
-      pages.push_back(page);
+      page.read_ends([&](__u32 word, PageEnds& ends) {
+        return read(Shelf::ends, page_key(address.value, page_of_ends(pages.size(), word)), &ends);
+      });
+      pages.push_back(std::move(page));
     }
     return pages;
   }

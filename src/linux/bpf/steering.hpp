@@ -21,12 +21,28 @@ VERIFIED_ONCE FlowSet::Offer offer_in_page(PageKey key, __u32 fingerprint, __u32
   return set != nullptr ? set->offer_for(beat, fingerprint) : FlowSet::offer_at(FlowSet::Price::new_page);
 }
 
-// For os::Prodder, and for questions to the borders. Gives whether they were noted.
-VERIFIED_ONCE bool note_ends(__u32 owner, __u32 fingerprint, __u64 spot, __u64 ends) {
-  PageEnds* all = find_or_add<PageEnds>(&tcp_ends, page_key(owner, Spot{spot}.page()));
+// Gives whether the word has changed.
+VERIFIED_ONCE bool note_ends_word(__u32 owner, __u32 fingerprint, __u64 spot, __u32 word, __u64 value) {
+  PageEnds* all = find_or_add<PageEnds>(&tcp_ends, page_key(owner, page_of_ends(Spot{spot}.page(), word)));
   if (all == nullptr) return false;
-  all->at(fingerprint, Spot{spot}.offer()) = ends;
-  return true;
+  __u64& place = all->at(fingerprint, Spot{spot}.offer());
+  const bool changed = place != value;
+  place = value;
+  return changed;
+}
+
+// For os::Prodder, and for questions to the borders.
+INLINE void note_ends(__sk_buff* frame, const Packet& packet, __u32 owner, FlowOfPacket flow, __u64 spot) {
+  const auto note = [&](EndsWord word, __u32 high, __u32 low) __attribute__((always_inline)) {
+    return note_ends_word(owner, flow.fingerprint, spot, word, ends_of(swapped(high), swapped(low)));
+  };
+  const __u32* peer = packet.destination.words;
+  const bool is_new =
+      note(peer_and_ports, peer[3], swapped(packet.ports(frame))) || flow.role == Role::opening;
+  if (!is_new || !packet.v6) return;
+  note(peer_subnet, peer[0], peer[1]);
+  note(peer_middle, 0, peer[2]);
+  note(own_interface, packet.source.words[2], packet.source.words[3]);
 }
 
 // Gives a Course. With no room for a set, the flow is not recorded.
@@ -59,7 +75,7 @@ INLINE Course course_of(__sk_buff* frame, const Packet& packet, __u32 owner, __u
   const __u64 spot = spot_for(owner, fingerprint);
   const auto course = __builtin_bit_cast(Course, steer_flow(owner, fingerprint, flow.role, at_hub, spot));
   if (Spot{spot}.keeps_ends(fingerprint, course) && packet.payload != 0)
-    note_ends(owner, fingerprint, spot, ends_of(swapped(packet.destination.words[3]), packet.ports(frame)));
+    note_ends(frame, packet, owner, flow, spot);
   return course;
 }
 
@@ -165,13 +181,14 @@ INLINE int hand_over_flows(__sk_buff* frame) {
   PageQuestion question{};
   load(frame, 0, question);
   const PageKey key = page_key(question.owner, question.page);
-  if (question.wants == PageQuestion::ends) {
-    if (const PageEnds* ends = find_page<PageEnds>(&tcp_ends, key)) store(frame, ETH_HLEN, *ends);
-  } else if (const FlowSet* set = find_page(&hosted_flows, key)) {
-    store(frame, ETH_HLEN, *set);
+  const auto give = [&](const auto* page) __attribute__((always_inline)) {
+    if (page == nullptr) return;
+    store(frame, ETH_HLEN, *page);
     question.wants = PageQuestion::found;
     store(frame, 0, question);
-  }
+  };
+  question.wants == PageQuestion::ends ? give(find_page<PageEnds>(&tcp_ends, key))
+                                       : give(find_page(&hosted_flows, key));
   return helper<BPF_FUNC_redirect>(tables.hub, __u64{BPF_F_INGRESS});
 }
 

@@ -133,7 +133,9 @@ void KernelFlows::forget_flows(FlowSide side, Ipv4 address) {
     return;
   }
   for (uint32_t page = bpf::kPages; page-- > 0;) {
-    for (const Shelf shelf : {Shelf::hosted, Shelf::ends}) erase(shelf, bpf::page_key(address.value, page));
+    erase(Shelf::hosted, bpf::page_key(address.value, page));
+    for (uint32_t word = 0; word < bpf::ends_words; ++word)
+      erase(Shelf::ends, bpf::page_key(address.value, bpf::page_of_ends(page, word)));
   }
 }
 

@@ -19,7 +19,7 @@ class KernelFlows : public bpf::FlowStore {
   std::optional<NatState> tracking(const TcpConnection& connection) final {
     return tracker_.find(connection);
   }
-  void prod(const TcpConnection& connection) final { prodder_.prod(connection); }
+  void prod(Ipv4 phone, const Flow& connection) final { prodder_.prod(phone, connection); }
   // For a border as it starts.
   void let_out_tracked_flows(const Pool& pool);
 

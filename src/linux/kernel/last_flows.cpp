@@ -45,7 +45,9 @@ std::vector<bpf::FlowStore::Page> LastFlows::of(Ipv4 owner) {
   for (uint32_t number = 0; number < bpf::kPages; ++number) {
     bpf::FlowStore::Page& page = pages.emplace_back();
     if (!ask({owner.value, number, bpf::PageQuestion::flows}, page.set)) break;
-    ask({owner.value, number, bpf::PageQuestion::ends}, page.ends);
+    page.read_ends([&](uint32_t word, bpf::PageEnds& ends) {
+      return ask({owner.value, bpf::page_of_ends(number, word), bpf::PageQuestion::ends}, ends);
+    });
   }
   if (!socket_) pages.clear();
   return pages;

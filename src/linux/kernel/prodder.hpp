@@ -10,7 +10,7 @@ class Prodder {
  public:
   explicit Prodder(Programs& programs);
 
-  void prod(const TcpConnection& connection);
+  void prod(Ipv4 phone, const Flow& connection);
 
  private:
   Programs& programs_;

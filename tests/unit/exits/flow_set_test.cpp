@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -341,12 +340,12 @@ TEST(ToldFlows, SurviveTheWire) {
   }
 }
 
-using FlowsExpectedToFail = PhonesFlows;
-
-TEST_F(FlowsExpectedToFail, AConnectionInIpv6CanBeProdded) {
-  connect(fingerprint_of(true, 6, 1, 443));
-  const bool has_ends = hosted().at(0).ends.has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_ends), "has_ends");
+TEST_F(PhonesFlows, AConnectionInIpv6CanBeProdded) {
+  const Flow handed{.fingerprint = fingerprint_of(true, 6, 9, 443),
+                    .exit = exit_of(kWest),
+                    .ends6 = TcpEnds6{parse_ipv6("2001:db8:1:2::9").value(), 0x1122334455667788, 443}};
+  bind_flows(kPhone, {&handed, 1}, true);
+  EXPECT_TRUE(hosted().at(0) == handed);
 }
 
 using FullSet = PhonesFlows;

@@ -14,7 +14,9 @@ constexpr uint32_t kVersion = UINT32_MAX;
 std::vector<HandFlows> as_received(uint32_t calls, uint32_t connections) {
   HandFlows whole{.complete_at = kVersion};
   for (uint32_t each = 1; each <= connections; ++each)
-    whole.flows.push_back(told({.fingerprint = 4 * each + 3, .ends = TcpEnds{{each}, each}}));
+    whole.flows.push_back(each % 3 == 0
+                              ? told({.fingerprint = 4 * each + 2, .ends6 = TcpEnds6{.ports = each}})
+                              : told({.fingerprint = 4 * each + 3, .ends = TcpEnds{{each}, each}}));
   for (uint32_t each = 1; each <= calls; ++each) whole.flows.push_back(told({4 * each + 1}));
   std::vector<HandFlows> pages;
   for (const HandFlows& page : in_pages(whole)) {
@@ -39,7 +41,8 @@ TEST(Handover, BringsEveryFlowAndIsCompleteOnlyWithAllItsDatagramFlows) {
         const HandFlows taken = binder.add(page);
         for (const Flow& flow : taken.flows) {
           if (!flow.tcp()) calls_known.insert(flow.fingerprint);
-          if (flow.ends && flow.ends->ports == flow.fingerprint / 4) ends_known.insert(flow.fingerprint);
+          const uint32_t ports = flow.ends ? flow.ends->ports : flow.ends6.value_or(TcpEnds6{}).ports;
+          if (ports == flow.fingerprint / 4) ends_known.insert(flow.fingerprint);
         }
         if (taken.complete_at != kVersion) continue;
         ++completions;

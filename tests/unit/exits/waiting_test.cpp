@@ -87,6 +87,34 @@ TEST_F(Waiting, HasThePhoneProbedUntilAConnectionThatCannotBeProddedSends) {
   EXPECT_GE(probes_, 9) << "or its next ARP request would begin the wait again";
 }
 
+TEST_F(Waiting, NeedsTheEndsInEveryPageOfAHandoverSoALostOneIsRepeated) {
+  constexpr size_t kNext = 1;
+  constexpr uint32_t kConnections = 200;
+  for (uint32_t each = 1; each <= kConnections; ++each)
+    net_.host(kLamp).every_phones_flows.push_back(
+        {.fingerprint = 4 * each + 3, .exit = west_, .ends = TcpEnds{}});
+  exits::Exits& old = start_exits();
+  exits::Exits next(net_.context(kNext), net_[kNext].mesh, net_[kNext].borders, {}, [](Mac, Ipv4) {});
+  int pages = 0;
+  net_[kLamp].on_other_routed = [&](RouterId from, Topic topic, Reader& in) {
+    dispatch(old, from, topic, in);
+  };
+  net_[kNext].on_other_routed = [&](RouterId from, Topic topic, Reader& in) {
+    const auto page = decode<std::variant<exits::HandFlows>>(topic, in);
+    if (page && ++pages != 3) next.on_message(from, std::get<0>(*page));
+  };
+  old.on_arrived({kAddress, kPhone, exits::Arrival::From::nowhere});
+  next.on_arrived({kAddress, kPhone});
+  old.on_moved(kAddress, net_.context(kNext).id, 1);
+  net_.run(4500ms);
+  std::set<uint32_t> known;
+  for (const Flow& flow : net_.host(kNext).bound) {
+    if (flow.ends) known.insert(flow.fingerprint);
+  }
+  EXPECT_EQ(known.size(), kConnections);
+  EXPECT_LT(pages, 10) << "those that have come are not repeated";
+}
+
 TEST_F(Waiting, GoesOnThroughAReconnectionInAWholeDistrict) {
   say(0, Upstream::down);
   net_.host(kLamp).every_phones_flows = {{7, west_, 0s, State::waiting, false, false, false, TcpEnds{}}};
