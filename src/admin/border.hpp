@@ -1,8 +1,8 @@
 #pragma once
 
-#include "admin/network_exits.hpp"
 #include "admin/rows.hpp"
 #include "mesh/borders.hpp"
+#include "mesh/network_exits.hpp"
 
 namespace tidemesh::admin {
 
@@ -28,7 +28,7 @@ class Border {
   Upstream way_out() const { return ways_out().worst(); }
 
   // On any router, whenever they may have changed.
-  std::function<void(const NetworkExits&)> on_network_exits;
+  std::function<void(const mesh::NetworkExits&)> on_network_exits;
 
  private:
   bool has_room() const;

@@ -128,7 +128,7 @@ void Daemon::make_router(Buffer leases) {
   router_->admin(os::now()).installation.uplink_kbps = [this] {
     return std::pair(rate_in_.kbps(), rate_out_.kbps());
   };
-  router_->admin(os::now()).border.on_network_exits = [this](const admin::NetworkExits& exits) {
+  router_->admin(os::now()).border.on_network_exits = [this](const mesh::NetworkExits& exits) {
     kernel_.programs.set_network_exits(exits);
     if (uplink_) uplink_->follow(router_->admin().borders);
   };

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/private_ranges.hpp"
 #include "exits/waits.hpp"
 
 namespace tidemesh::exits {
@@ -16,6 +17,11 @@ constexpr Duration kSettleTime = 1s;
 constexpr Duration kSynRepeated = 2s;
 // By then every connection that a border has lost has been prodded, and refused.
 constexpr Duration kTimeToRefuse = 40s;
+
+std::optional<Prefix> peer_of(const Flow& flow) {
+  if (flow.ends) return Prefix::of(flow.ends->peer, 32);
+  return flow.ends6 ? std::optional(Prefix::of(flow.ends6->peer, 128)) : std::nullopt;
+}
 
 }  // namespace
 
@@ -32,10 +38,12 @@ bool Outlook::update() {
   // The kernel does not say when it adds a flow, and with no way out each must begin its wait.
   bool changed = stranded_;
   note_ways_out();
+  network_exits_ = mesh::network_exits(borders_);
   for (const mesh::Borders::Entry& entry : borders_.all()) {
     if (!entry.anchor) continue;
     Known& known = known_[entry.exit];
     if (std::exchange(known.lost, kNever) != kNever) merged_until_ = now + kMergeTime;
+    changed = std::exchange(known.networks, entry.networks) != entry.networks || changed;
     const std::optional<RouterId> last = std::exchange(known.run, entry.run);
     const uint16_t epoch = last == entry.run ? known.epoch : 0;
     known.epoch = std::max(epoch, entry.upstream.epoch);
@@ -84,6 +92,24 @@ ExitChoice Outlook::choice() const {
     choice.last = last_best_ ? last_best_ : borders_.absent().front();
   }
   return choice;
+}
+
+std::optional<ExitId> Outlook::best_for(const Flow& flow) const {
+  const std::optional<Prefix> peer = peer_of(flow);
+  const std::optional<ExitId> exit = peer ? mesh::exit_toward(network_exits_, *peer) : std::nullopt;
+  return exit ? exit : borders_.best(flow.v4());
+}
+
+bool Outlook::ends_behind_its_exit(const Flow& flow) const {
+  const mesh::Borders::Entry* exit = flow.exit ? borders_.find(*flow.exit) : nullptr;
+  const std::optional<Prefix> peer = peer_of(flow);
+  return exit != nullptr && exit->anchor && peer &&
+         std::ranges::any_of(exit->networks, [&](const Prefix& each) { return each.contains(*peer); });
+}
+
+bool Outlook::ends_behind_others(const Flow& flow) const {
+  const std::optional<Prefix> peer = peer_of(flow);
+  return peer && mesh::exit_toward(network_exits_, *peer) && is_private(*peer) && !ends_behind_its_exit(flow);
 }
 
 bool Outlook::hear_of(std::optional<ExitId> exit) {

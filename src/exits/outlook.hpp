@@ -1,6 +1,6 @@
 #pragma once
 
-#include "mesh/borders.hpp"
+#include "mesh/network_exits.hpp"
 
 namespace tidemesh::exits {
 
@@ -17,6 +17,12 @@ class Outlook {
 
   const mesh::Borders& borders() const { return borders_; }
   ExitChoice choice() const;
+  // Where it would leave if it were new.
+  std::optional<ExitId> best_for(const Flow& flow) const;
+  // Its peer is on a network of its exit's own, so it needs no uplink.
+  bool ends_behind_its_exit(const Flow& flow) const;
+  // Its peer is on a private network that only other borders have.
+  bool ends_behind_others(const Flow& flow) const;
   // False while a flow can have no exit but the one that the default route leads to.
   bool wraps() const { return wraps_; }
   // A flow of that family may be reset if it leaves by another exit than its own, or than that one.
@@ -54,6 +60,7 @@ class Outlook {
     std::array<bool, 2> serves{};
     std::array<bool, 2> trusted{};
     std::array<bool, 2> welcome{};
+    std::vector<Prefix> networks{};
     Time lost = kNever;
     std::optional<RouterId> run{};  // the last in reach
     uint16_t epoch = 0;             // that run's highest
@@ -65,6 +72,7 @@ class Outlook {
   const Context& context_;
   const mesh::Borders& borders_;
   std::map<ExitId, Known> known_;  // at most twice mesh::kMaxBorders
+  mesh::NetworkExits network_exits_;
   Time merged_until_ = Time::min();
   Time unnamed_until_ = Time::min();
   std::optional<ExitId> last_best_;  // for IPv4

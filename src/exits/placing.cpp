@@ -150,8 +150,9 @@ Time Exits::place_unsure(Guest& guest, std::vector<Flow>& flows) {
     } else if (flow.state == State::open && binds && has_nobody_to_ask(guest)) {
       flow.state = State::waiting;
       guest.strays.push_back(fingerprint);
-    } else if (flow.state == State::open) {
-      flow.exit = outlook_.borders().best(flow.v4());
+    } else if (flow.state == State::open && (flow.v4() || !flow.tcp())) {
+      // The kernel chooses for a connection in IPv6, since only it has seen the peer.
+      flow.exit = outlook_.best_for(flow);
     }
     guest.broken_off.erase(fingerprint);
     flows.push_back(flow);

@@ -17,21 +17,10 @@ bool may_try_another(const Flow& flow, const Outlook& outlook) {
          exit->upstream.of(flow.v4()) == Upstream::doubtful && !outlook.trusts(*flow.exit, flow.v4());
 }
 
-// Such a connection needs no uplink.
-bool ends_behind_its_exit(const Flow& flow, const mesh::Borders& borders) {
-  const mesh::Borders::Entry* exit = flow.exit ? borders.find(*flow.exit) : nullptr;
-  if (exit == nullptr || !exit->anchor || !flow.v4() || !flow.ends) return false;
-  const Prefix peer = Prefix::of(flow.ends->peer, 32);
-  return std::ranges::any_of(exit->networks, [&](const Prefix& each) { return each.contains(peer); });
-}
-
 // No exit is known to work for it, and a phone that is told would go on in IPv4.
-bool is_stranded_in_ipv6(const Flow& flow, const mesh::Borders& borders) {
-  const auto works = [&](bool v4) {
-    const std::optional<ExitId> best = borders.best(v4);
-    return best && borders.find(*best)->upstream.of(v4) == Upstream::working;
-  };
-  return !flow.v4() && !works(false) && works(true);
+bool is_stranded_in_ipv6(const Flow& flow, const Outlook& outlook) {
+  const auto works = [&](bool v4) { return outlook.works(outlook.borders().best(v4), v4); };
+  return !flow.v4() && !works(false) && works(true) && !outlook.ends_behind_others(flow);
 }
 
 }  // namespace
@@ -82,15 +71,16 @@ Time Waits::judge(std::span<Flow> flows, const Outlook& outlook, Time now) {
     const bool stray = !flow.exit && (flow.state == Flow::State::open || !outlook.wraps());
     // A stray may have had a way out, along a trail or at another router, and must not hang for ever.
     const bool lost = stray ? flow.v4() && !flow.overflow() && outlook.stranded()
-                            : !flow.exit || may_leave || !outlook.keeps(*flow.exit, flow.v4());
+                            : !flow.exit || may_leave || !outlook.keeps(*flow.exit, flow.v4()) ||
+                                  outlook.ends_behind_others(flow);
     flow.state = Flow::State::open;
-    if (!lost || ends_behind_its_exit(flow, outlook.borders())) continue;
+    if (!lost || outlook.ends_behind_its_exit(flow)) continue;
     const bool shared = flow.overflow() && !flow.tcp();
     const Time limit = since + (shared ? kOverflowPatience : kPatience);
     const bool moves =
-        flow.exit && !outlook.binds(flow.v4(), *flow.exit) && !is_stranded_in_ipv6(flow, outlook.borders());
+        flow.exit && !outlook.binds(flow.v4(), *flow.exit) && !is_stranded_in_ipv6(flow, outlook);
     if (moves || (shared && now >= limit)) {
-      flow.exit = outlook.borders().best(flow.v4());
+      flow.exit = outlook.best_for(flow);
       continue;
     }
     still[flow.fingerprint] = since;

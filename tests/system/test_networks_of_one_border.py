@@ -7,7 +7,6 @@ import pytest
 
 from rig import POOL, Network, Node, Router, Transfer, wait_for
 from rig.border import POOL6
-from rig.open_bug import open_bug, the_bug
 from rig.providers import Connections, Providers, calling, connect
 
 OFFICE, OFFICE6 = "192.168.7.2", "fd00:7::2"
@@ -68,30 +67,32 @@ def test_connections_to_a_spare_borders_network_outlast_roams_and_restarts(net: 
             made.wait_for_progress(f"a restart of {router.name}")
 
 
-@open_bug("a flow to such a network is in no set, and so follows the border that is chosen for it")
-def test_a_connection_to_a_network_of_two_borders_keeps_its_exit(net: Network) -> None:
+@pytest.mark.parametrize("address", [OFFICE, OFFICE6])
+def test_a_connection_to_a_network_of_two_borders_keeps_its_exit(net: Network, address: str) -> None:
     district = Providers(net)
     first, second = district.borders[:2]
     office, twin = add_office(net, first), add_office(net, second, "twin")
     for border in [first, second]:
-        border.settings.update(open_prefixes=["192.168.7.0/24"])
+        border.settings.update(open_prefixes=["192.168.7.0/24", "fd00:7::/64"])
     second.settings.update(uplink_preference=50)
     net.start(*district.routers)
     phone = net.phone("phone", district.lamps[0])
     phone.lease(renew=True)
+    phone.address6()
 
     def reaches(host: Node) -> bool:
         with contextlib.suppress(OSError):
-            for end in connect(host, OFFICE, phone):
+            for end in connect(host, address, phone):
                 end.close()
             return True
         return False
 
     wait_for("the first border's network", lambda: reaches(office))
-    near, far = connect(office, OFFICE, phone)
+    near, far = connect(office, address, phone)
     with near, far:
         second.reload(uplink_preference=200)
         wait_for("the second border's network", lambda: reaches(twin))
-        near.send(b"?")
-        with the_bug():
-            assert select.select([near, far], [], [], 10)[0] == [far]
+        for router in [second, district.lamps[2], district.lamps[0]]:
+            near.send(b"?")
+            assert select.select([near, far], [], [], 10)[0] == [far] and far.recv(1)
+            phone.roam(router)

@@ -85,7 +85,9 @@ struct Course {
 };
 
 // Of a packet whose flow is not recorded.
-__attribute__((always_inline)) inline Course unrecorded(__u32 fingerprint, const Steering& steering) {
+__attribute__((always_inline)) inline Course unrecorded(__u32 fingerprint, const Steering& steering,
+                                                        __u32 network = 0) {
+  if (network != 0) return {Course::send, network};
   return {Course::send, steering.wraps != 0 ? steering.best[fingerprint & kFlowIsV4] : 0};
 }
 
@@ -192,12 +194,14 @@ struct FlowSet {
 
   // At the phone's router, in its first page. `place` is the one that best_spot() names, if any, and it
   // `spills` if it is in a later page. A caller that cannot answer for an ended flow leaves it to one that
-  // can.
+  // can. A connection to a `network` behind only some borders begins by that exit.
   __attribute__((always_inline)) Course steer(Entry* place, bool spills, __u64 now, __u32 fingerprint,
-                                              Role role, const Steering& steering, bool answers,
-                                              __u32 phone) {
+                                              Role role, const Steering& steering, bool answers, __u32 phone,
+                                              __u32 network = 0) {
     const __u32 family = fingerprint & kFlowIsV4;
-    const __u32 best = role == Role::opening ? steering.draw(family, phone) : steering.best[family];
+    const __u32 is_usual = 1 - network / kExit;
+    const __u32 best =
+        network + is_usual * (role == Role::opening ? steering.draw(family, phone) : steering.best[family]);
     const bool wraps = steering.wraps != 0;
     const __u32 beat = beat_of(now);
     Entry entry{.fingerprint = fingerprint, .exit = best, .used = beat, .state = in_between};
@@ -206,7 +210,7 @@ struct FlowSet {
       if (!begins || place->plain_state() == open) entry = *place;
     } else {
       Entry& rest = overflow[fingerprint % kFlowKinds];
-      const bool overflowed = rest.counts(beat);
+      const bool overflowed = is_usual != 0 && rest.counts(beat);
       const Course guess{Course::guess, best * (1 - steering.holds)};
       if (entry.tcp()) {
         if (wraps && role != Role::opening)
@@ -214,7 +218,7 @@ struct FlowSet {
                                                   : guess;
         // These share one exit, so that a router of 0.5.0, which has one page, can keep them all. The
         // daemon half closes an overflow whose exit should get no more.
-        if (spills) {
+        if (spills && is_usual != 0) {
           if (overflowed && rest.state == open) entry.exit = rest.exit;
           rest = {fingerprint % kFlowKinds, entry.exit, beat};
         }

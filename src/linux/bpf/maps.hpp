@@ -27,7 +27,7 @@ MAP(own_addresses, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kOwnAddresses, Address,
 MAP(networks, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kNetworks, PrefixKey, Reach);
 // What a phone may reach before it is admitted, beside the gateway and the resolvers.
 MAP(garden, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kNetworks, PrefixKey, __u8);
-// admin::NetworkExits, in the form of a flow's exit. It holds the networks of all standings twice over.
+// mesh::NetworkExits, in the form of a flow's exit. It holds the networks of all standings twice over.
 MAP(network_exits, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, 65536, Destination, __u32);
 // MAC addresses, in the form of Tables::phones.
 MAP(bans, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kBans, __u64, __u8);

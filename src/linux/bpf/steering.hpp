@@ -45,17 +45,24 @@ INLINE void note_ends(__sk_buff* frame, const Packet& packet, __u32 owner, FlowO
   note(own_interface, packet.source.words[2], packet.source.words[3]);
 }
 
+// A function has five arguments at most.
+struct Occasion {
+  __u32 at_hub;
+  __u32 network;  // as FlowSet::steer takes it
+};
+
 // Gives a Course. With no room for a set, the flow is not recorded.
-VERIFIED_ONCE __u64 steer_flow(__u32 owner, __u32 fingerprint, Role role, bool at_hub, __u64 found) {
+VERIFIED_ONCE __u64 steer_flow(__u32 owner, __u32 fingerprint, Role role, __u64 occasion, __u64 found) {
+  const auto [at_hub, network] = __builtin_bit_cast(Occasion, occasion);
   const Spot spot{found};
   if (role == Role::opening) ++tables.connections_opened;
   FlowSet* first = find_or_add(&hosted_flows, owner);
-  if (first == nullptr) return __builtin_bit_cast(__u64, unrecorded(fingerprint, tables.steering));
+  if (first == nullptr) return __builtin_bit_cast(__u64, unrecorded(fingerprint, tables.steering, network));
   FlowSet* page = spot.page() == 0 ? first : find_or_add(&hosted_flows, page_key(owner, spot.page()));
   FlowSet::Entry* place = nullptr;
   if (page != nullptr && opaque(spot.exists()) != 0) place = &page->place_at(fingerprint, spot.offer());
   return __builtin_bit_cast(__u64, first->steer(place, spot.page() != 0, flow_clock(), fingerprint, role,
-                                                tables.steering, at_hub, owner));
+                                                tables.steering, at_hub != 0, owner, network));
 }
 
 // Gives a Spot.
@@ -67,13 +74,17 @@ VERIFIED_ONCE __u64 spot_for(__u32 owner, __u32 fingerprint) {
   return best_spot(offer_in).word;
 }
 
+// A packet for a network behind only some borders comes with that network's exit as its wrapping.
 INLINE Course course_of(__sk_buff* frame, const Packet& packet, __u32 owner, __u32& fingerprint,
                         bool at_hub) {
-  const FlowOfPacket flow = flow_of(frame, packet, owner);
+  FlowOfPacket flow = flow_of(frame, packet, owner);
+  const __u32 network = packet.wrapping.word;
+  if (network != 0 && is_syn_ack(frame, packet)) flow.role = Role::opening;  // a host there has called
   fingerprint = flow.fingerprint;
-  if (flow.role == Role::query) return unrecorded(fingerprint, tables.steering);
+  if (flow.role == Role::query) return unrecorded(fingerprint, tables.steering, network);
   const __u64 spot = spot_for(owner, fingerprint);
-  const auto course = __builtin_bit_cast(Course, steer_flow(owner, fingerprint, flow.role, at_hub, spot));
+  const auto occasion = __builtin_bit_cast(__u64, Occasion{at_hub, network});
+  const auto course = __builtin_bit_cast(Course, steer_flow(owner, fingerprint, flow.role, occasion, spot));
   if (Spot{spot}.keeps_ends(fingerprint, course) && packet.payload != 0)
     note_ends(frame, packet, owner, flow, spot);
   return course;

@@ -143,7 +143,7 @@ class NetworksOfBorders : public ListOfBorders {
     net_.run(1s);
   }
   std::optional<ExitId> exit_at(size_t router, const Prefix& network = office()) {
-    return admin::network_exits(net_[router].borders)[network];
+    return mesh::network_exits(net_[router].borders)[network];
   }
 };
 
@@ -201,7 +201,7 @@ TEST_F(NetworksOfBorders, ANewRouterLearnsMoreThanOneMessageHolds) {
   }
   net_.start(3);
   net_.run(10s);
-  EXPECT_EQ(admin::network_exits(net_[3].borders).size(), 3 * mesh::Standing::kMostNetworks);
+  EXPECT_EQ(mesh::network_exits(net_[3].borders).size(), 3 * mesh::Standing::kMostNetworks);
 }
 
 TEST(ChoiceOfBorder, FollowsTheTrueDistancesSoonAfterARepair) {

@@ -1,17 +1,17 @@
-#include "admin/network_exits.hpp"
+#include "mesh/network_exits.hpp"
 
 #include <set>
 
 #include "base/private_ranges.hpp"
 
-namespace tidemesh::admin {
+namespace tidemesh::mesh {
 namespace {
 
-using Entry = mesh::Borders::Entry;
+using Entry = Borders::Entry;
 
 bool usable(const Entry& entry) { return entry.anchor && entry.upstream.best() != Upstream::down; }
 
-std::vector<const Entry*> best_first(const mesh::Borders& borders, bool v4) {
+std::vector<const Entry*> best_first(const Borders& borders, bool v4) {
   std::vector<const Entry*> ranked;
   for (const Entry& entry : borders.all()) ranked.push_back(&entry);
   std::ranges::stable_sort(ranked, std::greater<>(), [&](const Entry* entry) {
@@ -38,7 +38,7 @@ std::vector<Listing> listings_of(const std::vector<const Entry*>& ranked, bool v
   return listings;
 }
 
-void add_family(NetworkExits& exits, const mesh::Borders& borders, bool v4) {
+void add_family(NetworkExits& exits, const Borders& borders, bool v4) {
   const std::vector<const Entry*> ranked = best_first(borders, v4);
   // With several, connections would move, though a border that says so may only be restarting.
   const bool no_usual_exit = ranked.size() == 1 && ranked.front()->upstream.of(v4) == Upstream::down;
@@ -58,10 +58,20 @@ void add_family(NetworkExits& exits, const mesh::Borders& borders, bool v4) {
 
 }  // namespace
 
-NetworkExits network_exits(const mesh::Borders& borders) {
+NetworkExits network_exits(const Borders& borders) {
   NetworkExits exits;
   for (const bool v4 : {true, false}) add_family(exits, borders, v4);
   return exits;
 }
 
-}  // namespace tidemesh::admin
+std::optional<ExitId> exit_toward(const NetworkExits& exits, const Prefix& host) {
+  std::optional<ExitId> found;
+  for (int longest = -1; const auto& [network, exit] : exits) {
+    if (!network.contains(host) || network.length <= longest) continue;
+    longest = network.length;
+    found = exit;
+  }
+  return found;
+}
+
+}  // namespace tidemesh::mesh
