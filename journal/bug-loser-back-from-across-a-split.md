@@ -23,6 +23,12 @@ Each now holds on 30 seeds.
 Without hostapd, a bound client listens for no NAK. Only FORCERENEW could reach one, and that was not tried.
 
 For `rival-gets-a-firm-phones-packets`, a plain route of a tentative lease could be announced as a last resort. That was not built, since the roll call uses that metric to mean a phone in doubt.
+The router at the merge now keeps a firm phone's working route for the first 3 s of a new link, unless that phone's location is at the new origin. By then the rival's router has heard the claim and retracted. A merge whose claims take longer still leaks packets.
 
 **A second reader (a model)** accepts the first pair of histories as a limit, since a request shows nothing of its last ACK. The other three need a return that leaves no trace.
-But Linux's radios send [a layer 2 update](returns-rivals-and-strangers.md#a-return-to-a-stopped-daemon) even for a phone that is still listed, so those can be told apart. The lab's access points send none.
+But Linux's radios send [a layer 2 update](returns-rivals-and-strangers.md#a-return-to-a-stopped-daemon) even for a phone that is still listed, so those can be told apart.
+
+**The daemon now reads that update,** and takes it for a connection if the phone is listed. The lab sends them if a scenario asks, as half of the explorer's do.
+`promoted-phone-returns-asleep` and `loser-returns-unnoticed-after-asking` hold as `*-with-updates`, and `test_a_listed_sleeper_is_known_to_have_returned_by_its_layer_2_update` has real daemons.
+With radios that send none, the histories above stand. So do those of `loser-that-slept-through-its-renewal` with any radio:
+the router throws the phone off, and an association follows, whether it slept here or has just come back promoted.

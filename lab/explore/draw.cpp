@@ -98,6 +98,7 @@ Scenario draw_scenario(uint64_t seed, uint32_t most_routers, Mix mix) {
   for (Step& step : scenario.steps) {
     if (mix == Mix::exits && step.verb == Verb::download && random.chance(0.3)) step.verb = Verb::upload;
   }
+  scenario.layer2_updates = random.chance(0.5);
   return tidy(std::move(scenario));
 }
 

@@ -164,6 +164,7 @@ struct Scenario {
   uint32_t link_kbps = 2000;             // the routers' setting, which need not be true of any link
   std::optional<uint32_t> channel_kbps;  // all links share one half-duplex channel of this rate
   bool nat = false;                      // each uplink has a provider of its own, which translates IPv4
+  bool layer2_updates = false;           // access points send one at each association
   std::vector<RouterSpec> routers;
   std::vector<LinkSpec> links;
   std::vector<PhoneSpec> phones;  // the residents, and every phone that a step names

@@ -113,6 +113,12 @@ void Kernel::listen_for_greeting(const Arp& arp) {
   if (admits({.from = arp.sender_mac, .source = arp.sender})) note_greeting(arp.sender);
 }
 
+void Kernel::listen_for_association(Mac phone) {
+  for (const auto& [address, holder] : old_ ? old_->phones_ : phones_) {
+    if (wraps() && holder == phone) note_association({address});
+  }
+}
+
 bpf::Course Kernel::steer(Ipv4 address, const Packet& packet) {
   if (role_of(packet) == bpf::Role::opening) ++connections_opened_;
   return steer_flow(address, fingerprint_of(packet), role_of(packet), old_ ? old_->steering_ : steering_,

@@ -87,6 +87,7 @@ class Kernel : public FlowMaps {
   std::optional<Ipv4> in_pool(bool v6, Ipv4 address, const Ipv6& address6) const;
   std::optional<Exit> look_up(const Packet& packet) const;
   void listen_for_greeting(const Arp& arp);
+  void listen_for_association(Mac phone);
   // These two are for a packet from the phone at that address to the internet.
   bpf::Course steer(Ipv4 address, const Packet& packet);
   enum class Fate : uint8_t { leaves, dropped, refused };

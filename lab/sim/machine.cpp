@@ -272,6 +272,9 @@ void Machine::receive(Time now, Port port, Bytes frame) {
         .on_heard(now.time_since_epoch() / 1ns, packet->link_scoped() ? 0 : frame.size());
   if (port == Port::access) {
     if (const auto arp = packet ? std::nullopt : parse_arp(frame)) kernel_.listen_for_greeting(*arp);
+    // The only other frame is a layer 2 update, which the kernel heeds until a daemon has read it.
+    if (!packet && !parse_arp(frame) && (!daemon_ || paused_))
+      kernel_.listen_for_association({Reader(frame.subspan(6)).array<6>()});
     if (!packet || for_daemon(*packet)) return listen(port, frame);
     const bool admitted = kernel_.admits(*packet);
     // A new daemon's socket filter goes by that daemon's tables, in which no phone is delivered yet.

@@ -20,8 +20,13 @@ bool AccessPoint::associate(Phone& phone) {
   associated_.emplace(phone.mac(), &phone);
   const auto [entry, news] = listed_.try_emplace(phone.mac(), Listing{.since = site_.shard().now()});
   entry->second.until = kNever;
+  const bool updates = site_.shard().plan().scenario.layer2_updates;
+  // A daemon may read the two in either order.
+  const bool update_first = phone.mac().bytes.back() % 2 == 0;
+  if (updates && update_first) from_phone(layer2_update(phone.mac()));
   if (news) report(phone.mac(), true);
-  return news;
+  if (updates && !update_first) from_phone(layer2_update(phone.mac()));
+  return news || updates;
 }
 
 void AccessPoint::leave(Phone& phone, Duration noticed) {

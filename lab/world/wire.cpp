@@ -234,6 +234,10 @@ std::optional<Buffer> echo_reply(const Packet& packet) {
                     message);
 }
 
+Buffer layer2_update(Mac phone) {
+  return Writer().number(0xffffffffffff, 6).put(phone.bytes).u16(6).number(0x0001af810102, 6).take();
+}
+
 Buffer arp_frame(Mac to, const Arp& arp) {
   Writer out;
   out.put(to.bytes).put(arp.sender_mac.bytes).u16(kTypeArp).number(kArpForIpv4, 6).u16(arp.reply ? 2 : 1);

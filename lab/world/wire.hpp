@@ -76,6 +76,7 @@ Buffer udp_frame(const Packet& header, const Udp& udp, bool with_checksum = true
 Buffer icmp_frame(const Packet& header, Bytes message);  // fills in the message's checksum
 Buffer tcp_frame(const Packet& header, Bytes segment);   // fills in the segment's checksum
 Buffer arp_frame(Mac to, const Arp& arp);
+Buffer layer2_update(Mac phone);
 // Nothing unless the packet is a ping.
 std::optional<Buffer> echo_reply(const Packet& packet);
 

@@ -10,6 +10,9 @@ constexpr Fault kBadSource = "access_bad_source";
 constexpr Fault kBadArp = "access_bad_arp";
 constexpr Fault kBadDhcp = "access_bad_dhcp";
 constexpr Fault kBadNd = "access_bad_nd";
+// A length of 6, and the start of an LLC XID response from the null SAP (IEEE 802.11F).
+constexpr EtherType kLayer2UpdateLength{6};
+constexpr uint32_t kLayer2UpdateStart = 0x0001af81;
 
 class Decoder {
  public:
@@ -37,6 +40,7 @@ class Decoder {
       case EtherType::ipv6:
         return ipv6();
     }
+    frame_.layer2_update = type == kLayer2UpdateLength && in_.u32() == kLayer2UpdateStart;
     return std::nullopt;
   }
 

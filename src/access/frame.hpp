@@ -12,6 +12,7 @@ namespace tidemesh::access {
 struct Frame {
   Mac phone;
   bool unicast = false;
+  bool layer2_update = false;  // its access point has sent this in its name, as it associated
   Sighting how = Sighting::traffic;
   std::optional<Ipv4> address;  // the leasable address that it came from, or whose /64 it came from
   bool foreign = false;         // it came from an IPv4 address outside the pool

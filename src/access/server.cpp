@@ -44,6 +44,12 @@ class Server::Parts {
     if (const auto* fault = std::get_if<Fault>(&decoded)) return context_.count(*fault);
     const auto& frame = std::get<Frame>(decoded);
     if (!guard_.admit(frame.phone, kind_of(frame))) return;
+    if (frame.layer2_update) {
+      // Any other association is reported by hostapd.
+      if (associations_.lists(frame.phone))
+        authority_.on_station(frame.phone, StationEvent::connected, arrived);
+      return;
+    }
     if (frame.address && !guard_.admit_claim(frame.phone, frame.address)) return;
     associations_.on_frame(frame.phone, arrived);
     // Whoever uses another network's address is not using this MAC address's lease.

@@ -40,6 +40,9 @@ class Server {
     virtual void on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how, Medium medium,
                              Time arrived) = 0;
 
+    // For the return of a phone that its access point still lists, of which hostapd says nothing.
+    virtual void on_station(Mac phone, StationEvent event, Time arrived) = 0;
+
     // Answered by Server::offer, grant or refuse, within a few seconds or never. A repeated request joins the
     // exchange that is under way.
     virtual void request(const LeaseRequest& request) = 0;

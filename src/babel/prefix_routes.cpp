@@ -16,6 +16,7 @@ constexpr Duration kFirstRetry = 150ms;
 constexpr int kQuickDefaultRetries = 10;
 constexpr int kMaxRetryDoublings = 5;
 constexpr Duration kDuplicateRequest = 100ms;
+constexpr Duration kLookAgain = 50ms;
 constexpr Duration kSweepInterval = 4s;
 constexpr uint32_t kDrainPenalty = 16384;
 
@@ -291,6 +292,11 @@ void PrefixRoutes::select(Index index) {
   if (destination.local && !destination.last_resort) return originate(index, 0);
 
   const Route* route = choose(destination);
+  if (const Route* kept = route ? outstaying(destination, *route) : nullptr) {
+    route = kept;
+    put_off_.insert(destination.prefix);
+    put_off_due_ = std::min(put_off_due_, context_.now + kLookAgain);
+  }
   if (destination.local && (!route || metric_of(destination, *route) >= kLastResort)) {
     originate(index, 0);
     return plan_request(index);
@@ -339,6 +345,16 @@ const Route* PrefixRoutes::choose(Destination& destination) const {
   }
   if (!best || (current && !clearly_less(metric(*best), metric(*current)))) return current;
   return still_there(destination, *best) ? best : current;
+}
+
+// The selected route, if it works and the better one may lead to another phone with that address.
+const Route* PrefixRoutes::outstaying(Destination& destination, const Route& better) const {
+  if (destination.installed != Installed::route || destination.origin == better.origin) return nullptr;
+  const Route* current = destination.route_from(destination.next_hop);
+  const bool works =
+      current && current->origin == destination.origin && metric_of(destination, *current) < kLastResort;
+  return works && context_.may_be_rival(better.neighbour, destination.prefix, better.origin) ? current
+                                                                                             : nullptr;
 }
 
 // A default route may be in trouble because the border's daemon has stopped. An idle link to that border is
@@ -479,6 +495,12 @@ void PrefixRoutes::poll() {
     table_[index].request_planned = false;
     send_request(index);
   }
+  if (now >= put_off_due_) {
+    put_off_due_ = kNever;
+    for (const Prefix& prefix : std::exchange(put_off_, {})) {
+      if (const auto index = table_.find(prefix)) select(*index);
+    }
+  }
   if (now >= sweep_due_) sweep();
 }
 
@@ -501,7 +523,7 @@ void PrefixRoutes::sweep() {
 }
 
 Time PrefixRoutes::flush() {
-  Time due = requests_.empty() ? kNever : requests_.top().first;
+  Time due = std::min(put_off_due_, requests_.empty() ? kNever : requests_.top().first);
   if (!selecting_ && !context_.restarting) due = neighbours_.retracting_until();
   for (auto& [id, advertiser] : advertisers_) {
     Time next = advertiser.due();

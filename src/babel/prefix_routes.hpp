@@ -46,6 +46,7 @@ class PrefixRoutes {
   void select(Index index);
   void select_all();
   const Route* choose(Destination& destination) const;
+  const Route* outstaying(Destination& destination, const Route& better) const;
   bool still_there(const Destination& destination, const Route& route) const;
   uint32_t metric_of(const Destination& destination, const Route& route) const;
   void install(Destination& destination, const Route* route);
@@ -72,6 +73,8 @@ class PrefixRoutes {
   std::priority_queue<std::pair<Time, Index>, std::vector<std::pair<Time, Index>>, std::greater<>> requests_;
   std::array<Time, 2> trail_ends_{};                         // of the default routes: IPv6, then IPv4
   std::array<std::pair<NeighbourId, Distance>, 2> asked_{};  // the last default routes that were wanted
+  std::set<Prefix> put_off_;  // each destination once at most, whose better route has to wait
+  Time put_off_due_ = kNever;
   Time sweep_due_;
   // False until the neighbours have had time to drop their routes through an earlier incarnation.
   bool selecting_ = false;

@@ -115,9 +115,8 @@ Time Entitlement::bar(Station& station, Ipv4 address) {
   const auto another = [&](const table::Claim& record) {
     return record.address != address && record.live(context_.now);
   };
-  // The winner's location may have come before its claim, and taken the route already.
-  const bool served_until_now =
-      station.has_route(address) || (station.outbid.contains(address) && station.use.answered());
+  // It may have lost its route already, to the winner's location or while this router was not ready.
+  const bool served_until_now = station.has_route(address) || station.use.answered();
   if (served_until_now && station.use.standing(address).own &&
       std::ranges::any_of(table_.claims().of(winner), another))
     station.evictions.spare_for(kTimeToGiveUp);

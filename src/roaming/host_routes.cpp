@@ -27,6 +27,29 @@ void HostRoutes::deliver(Ipv4 address, Mac phone) {
 }
 
 // BIRD may carry only the /64.
+std::optional<Ipv4> HostRoutes::address_of(const Prefix& prefix) const {
+  if (prefix.v4) return prefix.length == 32 ? std::optional(prefix.ipv4()) : std::nullopt;
+  const Pool& pool = context_.settings.pool;
+  return prefix.length == 64 && pool.ipv6 ? pool.address_of(Ipv6{prefix.bytes}) : std::nullopt;
+}
+
+void HostRoutes::on_neighbour_up(mesh::NeighbourId neighbour) {
+  if (!anchored()) merging_until_[neighbour] = context_.now + table::Usurpers::kLongestHold;
+}
+
+bool HostRoutes::may_be_rival(mesh::NeighbourId neighbour, const Prefix& prefix, RouterId origin) const {
+  const auto merging = merging_until_.find(neighbour);
+  if (merging == merging_until_.end() || context_.now >= merging->second) return false;
+  const auto address = address_of(prefix);
+  const auto holder =
+      address && context_.settings.pool.leasable(*address) ? table_.firm_holder(*address) : std::nullopt;
+  if (!address || !holder) return false;
+  const Location location = table_.location(*address);
+  const bool walked_there = location.known() && mesh_.id_of(location.anchor) == origin &&
+                            (location.phone == table::kFirmHolder || location.phone == *holder);
+  return !walked_there;
+}
+
 bool HostRoutes::has_other_origin(Ipv4 address) const {
   return std::ranges::any_of(prefixes(address), [&](const Prefix& each) { return speaker_.reaches(each); });
 }

@@ -22,6 +22,11 @@ class HostRoutes {
 
   void deliver(Ipv4 address, Mac phone);
   void stop_delivering(Ipv4 address);
+  // The address whose plain route that is.
+  std::optional<Ipv4> address_of(const Prefix& prefix) const;
+  // At a merge, a plain route can outrun the claim that shows it to be a loser's.
+  bool may_be_rival(mesh::NeighbourId neighbour, const Prefix& prefix, RouterId origin) const;
+  void on_neighbour_up(mesh::NeighbourId neighbour);
   // Only plain routes can have one.
   bool has_other_origin(Ipv4 address) const;
   bool hears_last_resort(Ipv4 address) const;
@@ -58,6 +63,7 @@ class HostRoutes {
   std::map<Anchor, std::vector<Move>> held_;  // each address at most once for each version
   std::map<Ipv4, Mac> provisional_;           // delivered only because the last daemon did
   Timer provisional_end_;
+  std::map<mesh::NeighbourId, Time> merging_until_;  // one at most for each neighbour
   // Dropped until their anchors have a next hop again.
   std::map<Ipv4, Anchor> off_trail_;
   std::set<std::pair<Anchor, Ipv4>> off_trail_by_anchor_;

@@ -26,6 +26,7 @@ class Router::Parts final : babel::Speaker::Listener,
   // Every input begins with this.
   Parts& at(Time now);
   Time poll();
+  void on_station(Mac phone, StationEvent event, Time arrived) override;
   void on_uplink(std::optional<Upstreams> states);
 
   Context context;

@@ -58,10 +58,7 @@ void Router::on_unsure_packet(Time now, const UnsurePacket& packet) {
 }
 
 void Router::on_station(Time now, Time arrived, Mac phone, StationEvent event) {
-  Parts& parts = parts_->at(now);
-  parts.server.on_station(phone, event);
-  parts.leases.on_station(phone, event);
-  parts.presence.on_station(phone, event, arrived);
+  parts_->at(now).on_station(phone, event, arrived);
 }
 
 void Router::on_radios(Time now, std::vector<roaming::Radio> radios) {

@@ -5,9 +5,6 @@ namespace {
 
 // The warning is repeated this often.
 constexpr Duration kLookGap = 150ms;
-// The rest of the log has to arrive within a merge's 10 s. This counts from the merge, since each router
-// along the way would otherwise add its own wait.
-constexpr Duration kLongestHold = 3s;
 
 }  // namespace
 

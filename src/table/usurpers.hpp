@@ -13,6 +13,10 @@ namespace tidemesh::table {
 // its log waits while the firm phone's router is told, and publishes a later one still.
 class Usurpers {
  public:
+  // The rest of the log has to arrive within a merge's 10 s. This counts from the merge, since each router
+  // along the way would otherwise add its own wait.
+  static constexpr Duration kLongestHold = 3s;
+
   // Asks the router that has the address's location to outbid this one.
   using Warn = std::function<void(const Move& usurper)>;
 

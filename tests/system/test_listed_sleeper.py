@@ -105,6 +105,16 @@ def test_a_sleeper_whose_return_was_lost_in_a_stall_gets_its_route(net: Network)
         wait_for("the other access point to forget the phone", lambda: point.has_dropped(phone))
 
 
+def test_a_listed_sleeper_is_known_to_have_returned_by_its_layer_2_update(net: Network) -> None:
+    there, here, phone = sleeper_beside_an_access_point(net)
+    with listing(here, phone, dated=False, present=False):
+        here.daemon.wait_for_output("attached to hostapd")
+        phone.associate(here)
+        holds_for("the entry changes nothing", lambda: place(there) == there.name, 2)
+        phone.send_layer_2_update()
+        wait_for("the route to move", lambda: place(there) == here.name)
+
+
 def test_an_undated_entry_from_before_a_restart_takes_no_route(net: Network) -> None:
     here, stale, phone = sleeper_beside_an_access_point(net)
     with listing(stale, phone, dated=False, present=False):

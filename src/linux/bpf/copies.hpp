@@ -29,7 +29,8 @@ extern "C" SECTION("socket") int copy_access(__sk_buff* frame) {
   const __u64 sender = mac_at(frame, ETH_ALEN);
   if (is_banned(sender)) return 0;
   Packet packet;
-  if (frame->protocol != swapped<__u16>(ETH_P_ARP)) {
+  // The second is that of a layer 2 update.
+  if (frame->protocol != swapped<__u16>(ETH_P_ARP) && frame->protocol != swapped<__u16>(ETH_P_802_2)) {
     if (!packet.read(frame, ETH_HLEN)) return 0;
     if (!is_control(frame, packet)) {
       return !sent_by_holder(frame, packet) && afford_own(Budget::traffic, sender, 25, 4) ? 64 : 0;

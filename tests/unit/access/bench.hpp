@@ -59,6 +59,7 @@ class Bench : public testing::Test, public Server::Authority, public IdleHost {
                    Time /*arrived*/) override {
     seen.push_back({mac, from, how});
   }
+  void on_station(Mac /*phone*/, StationEvent /*event*/, Time /*arrived*/) override {}
   void request(const LeaseRequest& asked) override {
     if (asked.kind != Kind::discover) return requests.push_back(asked);
     if (const auto offered = asked.address ? asked.address : on_offer) server.offer(asked.phone, *offered);

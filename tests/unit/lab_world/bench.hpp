@@ -95,6 +95,7 @@ class Bench : Engine {
       bench_.next_address_ += fresh;
       return lease->second;
     }
+    void on_station(Mac /*phone*/, StationEvent /*event*/, Time /*arrived*/) override {}
     void request(const access::LeaseRequest& request) override {
       if (request.kind == access::LeaseRequest::Kind::discover)
         return server_.offer(request.phone, address_for(request.phone));
