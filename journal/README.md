@@ -353,6 +353,9 @@ found later. Those that are still open are among the [known issues](../README.md
 - [Three unusual set-ups lost an id, an update or a history](bug-unusual-set-ups-lose-ids-and-updates.md)
 - [An update did not reach every router, or reached it badly](bug-update-does-not-reach-every-router.md)
 - [A failed update could leave a router dead](bug-update-with-no-way-back.md)
+- [An update that worked badly after a boot was not judged again](bug-update-works-badly-after-a-boot.md)
+- [A late disk or a fallback turned an update's portal off](bug-stand-in-lacks-the-portal.md)
+- [Updates and switches each had their own trial](bug-two-kinds-of-trial.md)
 - [Translations ended too soon, or never](bug-uplink-blink-resets-all.md)
 - [A visitor could not accept the terms, or was captive again](bug-visitor-stays-captive.md)
 - [A slowed download's window went back](bug-window-goes-back.md)

@@ -9,7 +9,7 @@
 **Fix.** `state_files.hpp` lists the files that are merged, with their bounds and checks, and the three files have their merges. The updater reads its folder again when another disk is mounted,
 and restarts if that has another update. A held router waits for its disk before it chooses an update.
 
-**Cost.** One `stat` every 2 s, on the disk's thread. Until the disk comes, the router runs without the update's settings.
+**Cost.** One `stat` every 2 s, on the disk's thread. Until the disk comes, the router runs on [a copy of the update's settings](bug-stand-in-lacks-the-portal.md).
 
 **Left.** `switched` and `completed` are still read only at a start. The order of a switch is in `notices` too.
 

@@ -14,17 +14,14 @@
 | A sound update took down a router that had a misspelt key in its file. | Nobody asked whether any program could start. | The daemon checks its files and surroundings first, and is `unable`. |
 
 A later fallback changes no file, since a missing key file makes every program fail. If the earlier program starts after it too has failed, it restarts at once, so that the update has another try.
-An update's own program makes the choice when 0.5.0's installed one has left none. `Starts` now counts for both a switch and an update. Each still has its own renames, whose names earlier releases fix.
+An update's own program makes the choice when 0.5.0's installed one has left none.
 
 **Rejected by argument.** An installed program that stays as the trial's parent needs the package too, and must pass on signals and systemd's messages. An exchanging rename is missing on JFFS2.
 
-**Cost.** Room for a third program, which is given up when the disk is full. Under systemd a bad file is now tried every second. Five kills within a minute of their starts look like a failing update,
-and the installed program has none of its settings, such as a portal.
-
-**Still open.** An update that starts after a power cut, but then works badly, is not judged again.
+**Cost.** Room for a third program, which is given up when the disk is full. Under systemd a bad file is now tried every second. Five kills within a minute of their starts look like a failing update.
 
 **Tried and undone.** In 2bb8e6f0, a router that stayed alone after a boot tried the earlier program and settings, and then the update again. A tester (a model) showed three harms with a sound update and a neighbour or uplink that only came late:
 [erased history, captive phones let out](bug-fallback-erases-history.md), and, if the neighbour lost power once more, a router left without its portal until its next boot. The first two were mended. The third shows that being alone proves nothing about an update, and it takes only a storm, where the old bug takes a bad update.
-Another try should run the earlier program without serving phones. `test_a_router_that_boots_alone_keeps_its_update` takes the place of that commit's tests of a late neighbour and a lone border.
+[The second attempt](bug-update-works-badly-after-a-boot.md) keeps the portal. `test_a_router_that_boots_alone_keeps_its_update` takes the place of that commit's tests of a late neighbour and a lone border.
 
 **Tests.** `tests/system/test_update_mishaps.py` and `test_update_from_last_release.py`. Their power cuts keep unsynced writes.

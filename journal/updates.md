@@ -67,3 +67,4 @@ One release starts the next, so these names in `state_dir/update` must last:
 | In those: `tidemeshd`, `settings.toml`, `note` | The update; its serial, its trial's length, and the earlier ailments and services |
 | `passed` | It was `started`. Its program obeys `TIDEMESH_UPDATE`, which names the update that a process runs, and reports a sound start. |
 | `replaces`, `started`, `why` | The installed program's CRC-32; the trial's boots since its last clean stop, one a line; why it failed |
+| `passed-cold` | It has also been judged after a boot. |

@@ -8,6 +8,7 @@
 #include <charconv>
 
 #include "daemon/config_file.hpp"
+#include "linux/io/faults.hpp"
 #include "linux/io/text.hpp"
 #include "upgrade/slots.hpp"
 
@@ -50,6 +51,11 @@ constexpr auto kKeys = std::to_array<std::string_view>({"name",
                                                         "history_days",
                                                         "log_movements",
                                                         "drain_ms"});
+
+// Those that depend on the machine, and so may stop working after they have passed a trial.
+constexpr auto kSetUpKeys = std::to_array<std::string_view>(
+    {"mesh", "access", "hostapd", "uplink", "uplink_preference", "uplink_check", "uplink_interval_ms", "nat",
+     "management", "metrics_listen", "map_listen"});
 
 constexpr size_t kMaxKeys = 4;
 
@@ -340,11 +346,22 @@ void read_places(const ConfigFile& file, Config& config) {
   if (const auto value = file.find("control_socket")) config.control_socket = socket_path_in(*value, 96);
 }
 
-void add_update(ConfigFile& file) {
+Slots::Overrides updates_of(const ConfigFile& file, const std::string& original) {
   Config places;
   read_places(file, places);
-  if (const std::string path = Slots(places.state_dir).settings(); !path.empty())
-    file.override_with(path, kKeys);
+  return Slots(places.state_dir, original).settings();
+}
+
+// What stands in for an update sets the machine up in its own way, but phones get what the update says.
+ConfigFile with_updates(ConfigFile file, const Slots::Overrides& updates) {
+  const auto sets_up = [](std::string_view key) { return std::ranges::count(kSetUpKeys, key) != 0; };
+  if (!updates.stood_in_for.empty()) {
+    file.override_in_part(updates.stood_in_for, std::not_fn(sets_up));
+    if (!updates.in_use.empty()) file.override_in_part(updates.in_use, sets_up);
+  } else if (!updates.in_use.empty()) {
+    file.override_with(updates.in_use, kKeys);
+  }
+  return file;
 }
 
 // 0 if none follows the last colon.
@@ -388,11 +405,7 @@ uint32_t checksum_of(const ConfigFile& file, const std::vector<Key>& keys) {
   return sum;
 }
 
-}  // namespace
-
-Config read_config(const std::string& path, const std::string& original) {
-  ConfigFile file(path, original.empty() ? path : original, kKeys);
-  add_update(file);
+Config config_in(const ConfigFile& file) {
   Config config{.settings = read_settings(file),
                 .named = file.find("name").has_value(),
                 .interfaces = read_roles(file),
@@ -426,6 +439,28 @@ Config read_config(const std::string& path, const std::string& original) {
     config.drain = std::chrono::milliseconds(value->number(0, 60'000));
   if (const auto value = file.find("key_file")) config.key_file = value->path();
   config.checksum = checksum_of(file, config.settings.keys);
+  return config;
+}
+
+Config read_updated(const std::string& path, const std::string& original) {
+  ConfigFile own(path, original, kKeys);
+  const Slots::Overrides updates = updates_of(own, original);
+  try {
+    return config_in(with_updates(std::move(own), updates));
+  } catch (const ConfigError& error) {
+    if (updates.stood_in_for.empty()) throw;
+    // The router must stay in reach of the next update, but may let nobody past a portal.
+    Config config = config_in(with_updates({path, original, kKeys}, {updates.in_use}));
+    config.interfaces.access.clear();
+    os::report_fault("settings", fmt::format("{}; this router serves no phones", error.what()));
+    return config;
+  }
+}
+
+}  // namespace
+
+Config read_config(const std::string& path, const std::string& original) {
+  Config config = read_updated(path, original.empty() ? path : original);
   // An edit that a power cut tore would keep the daemon from starting.
   for (const std::string& each : {path, config.key_file}) os::try_to_sync(each);
   return config;
@@ -446,8 +481,9 @@ Config read_paths(const std::string& path, const std::string& original) {
 }
 
 Config read_outline(const std::string& path, const std::string& original, const std::vector<Key>& keys) {
-  ConfigFile file(path, original, kKeys);
-  add_update(file);
+  ConfigFile own(path, original, kKeys);
+  const Slots::Overrides updates = updates_of(own, original);
+  const ConfigFile file = with_updates(std::move(own), updates);
   Config config{.settings = {.pool = read_pool(file)}};
   read_places(file, config);
   if (const auto value = file.find("metrics_listen"))

@@ -114,9 +114,12 @@ size_t Value::one_of(std::initializer_list<std::string_view> words) const {
   return found - words.begin();
 }
 
+ConfigFile::ConfigFile(const std::string& path, const std::string& original)
+    : source_{path, folder_with_slash(original)}, table_(parse_file(path)) {}
+
 ConfigFile::ConfigFile(const std::string& path, const std::string& original,
                        std::span<const std::string_view> keys)
-    : source_{path, folder_with_slash(original)}, table_(parse_file(path)) {
+    : ConfigFile(path, original) {
   for (const auto& [key, value] : table_) {
     if (std::ranges::count(keys, key.str()) != 0) continue;
     refuse_at(path, key.source(),
@@ -125,11 +128,21 @@ ConfigFile::ConfigFile(const std::string& path, const std::string& original,
 }
 
 void ConfigFile::override_with(const std::string& path, std::span<const std::string_view> keys) {
-  overrides_ = std::make_unique<ConfigFile>(path, source_.folder, keys);
+  overrides_.emplace_back(path, source_.folder, keys);
+}
+
+void ConfigFile::override_in_part(const std::string& path,
+                                  const std::function<bool(std::string_view)>& wanted) {
+  ConfigFile file(path, source_.folder);
+  for (auto each = file.table_.begin(); each != file.table_.end();)
+    each = wanted(each->first.str()) ? std::next(each) : file.table_.erase(each);
+  overrides_.push_back(std::move(file));
 }
 
 std::optional<Value> ConfigFile::find(std::string_view key) const {
-  if (overrides_ && overrides_->table_.contains(key)) return overrides_->find(key);
+  for (const ConfigFile& file : overrides_) {
+    if (file.table_.contains(key)) return file.find(key);
+  }
   const toml::node* node = table_.get(key);
   if (node == nullptr) return std::nullopt;
   return Value(source_, key, *node);

@@ -43,15 +43,19 @@ class ConfigFile {
 
   // The keys of that file take the place of this one's.
   void override_with(const std::string& path, std::span<const std::string_view> keys);
+  // The same for those that are wanted. It may have any others.
+  void override_in_part(const std::string& path, const std::function<bool(std::string_view)>& wanted);
   std::optional<Value> find(std::string_view key) const;
   Value require(std::string_view key, std::string_view example) const;
   // Its keys and values, in a form that no comment, spacing or order changes.
   std::string meaning() const;
 
  private:
+  ConfigFile(const std::string& path, const std::string& original);
+
   Source source_;
   toml::table table_;
-  std::unique_ptr<ConfigFile> overrides_;
+  std::vector<ConfigFile> overrides_;
 };
 
 // Without its byte order mark, and as UTF-8.

@@ -133,8 +133,8 @@ void Daemon::make_router(Buffer leases) {
     if (uplink_) uplink_->follow(router_->admin().borders);
   };
   updater_.emplace(
-      config_.state_dir, config_.settings, *router_, loop_, disk_, [this] { return status(); },
-      [this, began = config_.settings] { check_restart(hold_, began); });
+      Slots(config_.state_dir, hold_.installed_settings()), config_.settings, *router_, loop_, disk_,
+      [this] { return status(); }, [this, began = config_.settings] { check_restart(hold_, began); });
   router_->admin(os::now()).installation.faults = [this] { return status().at("faults").size(); };
   control_->serve({&*router_, &*commands_, [this] { return status(); }, &*updater_});
   interfaces_.set_outbound(admin::outbound_addresses(config_.settings.pool, hardware_));
@@ -430,7 +430,10 @@ Json Daemon::status() {
   const auto add_interface = [&](const std::string& name, const char* role) {
     const os::Link* link = interfaces_.find(name);
     if (!name.empty())
-      status["interfaces"].push_back({{"name", name}, {"role", role}, {"up", link != nullptr && link->up}});
+      status["interfaces"].push_back({{"name", name},
+                                      {"role", role},
+                                      {"present", link != nullptr},
+                                      {"up", link != nullptr && link->up}});
   };
   for (const std::string& name : config_.interfaces.mesh) add_interface(name, "mesh");
   add_interface(config_.interfaces.access, "access");

@@ -52,40 +52,6 @@ void follow_socket(const shell::Hold& hold) try {
   os::log_line(error.what());
 }
 
-int run_daemon(const shell::Hold& hold, char** argv) {
-  using enum shell::Hold::Start;
-  if (const std::string copy = hold.choose_program(); !copy.empty())
-    os::check(execv(copy.c_str(), argv), "cannot run " + copy);
-  os::queue_log();
-  const auto go_back = [&](const std::string& why) {
-    clean_up(hold.staged_settings(), hold);
-    hold.fall_back();
-    os::log("{}, so this router goes back to its held copy", why);
-    return kStartAgain;
-  };
-  const shell::Hold::Start start = hold.note_start();
-  if (start == after_crashes) return go_back("the change keeps crashing");
-  if (start == first) follow_socket(hold);
-  std::optional<shell::Daemon> daemon;
-  try {
-    daemon.emplace(hold, shell::read_and_warn(hold.settings(), hold.installed_settings()));
-  } catch (const std::exception& error) {
-    // The service manager does not try refused settings again, so they would never count as crashes.
-    const bool refused = dynamic_cast<const shell::ConfigError*>(&error) != nullptr;
-    if (start != first && (start != again || !refused)) throw;
-    return go_back(fmt::format("{}; the change does not start", error.what()));
-  }
-  const bool told_to_stop = daemon->run();
-  if (hold.found_late()) {
-    os::log("the disk has come, so this router goes back to its copies");
-    daemon.reset();
-    clean_up(hold.installed_settings(), hold);
-  }
-  if (!told_to_stop) return kStartAgain;
-  hold.note_stop();
-  return 0;
-}
-
 // Whatever is asked of the installed program, an update's takes its place.
 void hand_over(const std::string& program, bool on_trial, char** argv) {
   if (program.empty()) return;
@@ -95,33 +61,79 @@ void hand_over(const std::string& program, bool on_trial, char** argv) {
   os::log("{}, so the installed program takes its place", why);
 }
 
-int run_updated_daemon(const shell::Hold& hold, const shell::Slots& slots, char** argv) try {
-  const std::string program = slots.program_for_start(hold.held() || hold.on_trial());
-  hand_over(program, slots.on_trial(), argv);
-  const int status = run_daemon(hold, argv);
-  slots.note_sound_start();
-  if (status == 0) slots.note_stop();
-  return status;
-} catch (const std::exception& error) {
-  if (slots.on_trial()) {
-    slots.go_back(error.what());
-    return kStartAgain;
+void become_chosen_program(const shell::Hold& hold, const std::optional<shell::Slots>& slots, char** argv) {
+  const auto become_holds_copy = [&] {
+    if (const std::string copy = hold.choose_program(); !copy.empty())
+      os::check(execv(copy.c_str(), argv), "cannot run " + copy);
+  };
+  // A held copy counts its own starts, since one of 0.5.0 would never say that they were sound.
+  if (hold.held()) become_holds_copy();
+  if (slots) {
+    const std::string program = slots->program_for_start(hold);
+    hand_over(program, slots->on_trial(), argv);
   }
-  if (slots.latest() == admin::Serial{}) throw;
-  // The way back takes more starts, and the unit of 0.5.0 gives none after status 2.
-  throw std::runtime_error(error.what());
+  if (hold.on_trial()) become_holds_copy();
+}
+
+// No update is on trial during a switch.
+std::optional<shell::Trial> trial_in(const shell::Hold& hold, const std::optional<shell::Slots>& slots) {
+  if (hold.on_trial()) return hold.trial([&hold] { clean_up(hold.staged_settings(), hold); });
+  return slots && slots->on_trial() ? std::optional(slots->trial()) : std::nullopt;
+}
+
+int run_daemon(const shell::Hold& hold, const std::optional<shell::Slots>& slots, char** argv) {
+  bool never_started = false;
+  try {
+    become_chosen_program(hold, slots, argv);
+    os::queue_log();
+    // An update's start has been counted by the installed program.
+    if (const std::optional<shell::Trial> trial = trial_in(hold, std::nullopt)) {
+      never_started = trial->untried();
+      if (trial->start() == shell::Trial::Start::went_back) return kStartAgain;
+      if (never_started) follow_socket(hold);
+    }
+    std::optional<shell::Daemon> daemon(std::in_place, hold,
+                                        shell::read_and_warn(hold.settings(), hold.installed_settings()));
+    never_started = false;
+    const auto retire_superseded = [&, installed = hold.program().empty()] {
+      if (slots && installed && !hold.on_trial()) slots->retire_superseded();
+    };
+    const bool switched = hold.on_trial();
+    retire_superseded();
+    const bool told_to_stop = daemon->run();
+    daemon.reset();
+    if (switched) retire_superseded();
+    if (hold.found_late()) {
+      os::log("the disk has come, so this router goes back to its copies");
+      clean_up(hold.installed_settings(), hold);
+    }
+    if (slots) slots->note_sound_start();
+    if (!told_to_stop) return kStartAgain;
+    if (const std::optional<shell::Trial> trial = trial_in(hold, slots)) trial->note_stop();
+    return 0;
+  } catch (const std::exception& error) {
+    const bool refused = dynamic_cast<const shell::ConfigError*>(&error) != nullptr;
+    const std::optional<shell::Trial> trial = trial_in(hold, slots);
+    if (trial && trial->fail(error.what(), never_started || refused)) return kStartAgain;
+    if (!slots || slots->latest() == admin::Serial{}) throw;
+    // The way back takes more starts, and the unit of 0.5.0 gives none after status 2.
+    throw std::runtime_error(error.what());
+  }
 }
 
 int run(Action action, const std::string& path, const std::string& label, char** argv) {
   shell::Hold held(path);
   std::optional<shell::Slots> slots;
-  if (const std::optional<shell::Config> places = shell::places_in(path)) slots.emplace(places->state_dir);
+  if (const std::optional<shell::Config> places = shell::places_in(path))
+    slots.emplace(places->state_dir, path);
   // An update may have brought a release that lacks --reload.
   if (slots && action != serve && action != reload) hand_over(slots->program_for_command(), false, argv);
   switch (action) {
     case serve:
+      // A second daemon that is started by mistake must not count as the first one's crash.
+      os::bind_babel_port();
       held.await_disk();
-      return slots ? run_updated_daemon(held, *slots, argv) : run_daemon(held, argv);
+      return run_daemon(held, slots, argv);
     case check:
       shell::check_settings(path);
       fmt::print("{} is valid{}\n", path, held.held() ? ", but is not used while this router is held" : "");

@@ -118,8 +118,10 @@ void refuse_lost_addresses(const Config& held, const Config& fresh) {
 Config read_and_warn(const std::string& path, const std::string& original) {
   Config config = read_config(path, original);
   refuse_bad_set_up(config);
-  if (const std::string update = Slots(config.state_dir).settings(); !update.empty())
-    os::log("the keys in {} override those in {}", update, original);
+  const Slots::Overrides updates = Slots(config.state_dir, original).settings();
+  for (const std::string& update : {updates.in_use, updates.stood_in_for}) {
+    if (!update.empty()) os::log("the keys in {} override those in {}", update, original);
+  }
   for (const std::string& warning : warnings_about(config)) os::log("{}: warning: {}", original, warning);
   return config;
 }
@@ -158,7 +160,7 @@ void begin_hold(const Hold& hold) {
     throw ConfigError("this router is held already; install the change and run --stage, or run --release");
   const Config config = read_config(hold.settings(), path);
   // The copy would outlast a failure, and the switch would count as a crash.
-  if (Slots(config.state_dir).on_trial())
+  if (Slots(config.state_dir).has_trial())
     throw ConfigError("an update is on trial here; run --hold once `tidemeshctl update` shows its verdict");
   const std::optional<Service> service = service_of(
       config,

@@ -6,18 +6,26 @@ namespace tidemesh::shell {
 namespace {
 
 constexpr const char* kSetsUp = "can set up its interfaces";
+constexpr const char* kWayOut4 = "has a way out for IPv4";
+constexpr const char* kWayOut6 = "has a way out for IPv6";
+constexpr const char* kNoWayOut = "it has no way out";
+constexpr const char* kBehind = "it has not caught up";
+constexpr const char* kAlone = "it reaches no other router";
+
+std::string no_longer(const std::string& service) { return "it no longer " + service; }
+
+std::string not_up(const Json& interface) { return interface.at("name").get<std::string>() + " is not up"; }
 
 std::vector<std::string> ailments_in(const Json& status) {
   auto ailments = status.at("faults").get<std::vector<std::string>>();
   // These come with the load or by the operator's hand, whichever program runs.
   for (const auto& [subject, text] : os::faults_by_subject()) std::erase(ailments, text);
-  if (status.at("ready") != true) ailments.emplace_back("it has not caught up");
-  if (status.at("routers") == 1) ailments.emplace_back("it reaches no other router");
-  if (status.at("way_out") == "none") ailments.emplace_back("it has no way out");
+  if (status.at("ready") != true) ailments.emplace_back(kBehind);
+  if (status.at("routers") == 1) ailments.emplace_back(kAlone);
+  if (status.at("way_out") == "none") ailments.emplace_back(kNoWayOut);
   if (status.at("uplink") == false) ailments.emplace_back("its uplink does not work");
   for (const Json& interface : status.at("interfaces")) {
-    if (interface.at("up") != true)
-      ailments.push_back(interface.at("name").get<std::string>() + " is not up");
+    if (interface.at("up") != true) ailments.push_back(not_up(interface));
   }
   for (const Json& hostapd : status.at("hostapd")) {
     if (hostapd.at("attached") != true)
@@ -39,8 +47,8 @@ Condition Condition::of(const Json& status, const std::function<bool(InterfaceId
     if (role == "access" && interface.at("up") == true) services.emplace_back("serves phones");
   }
   if (status.at("uplink") == true) services.emplace_back("has a working uplink");
-  if (status.at("way_out_ipv4") != "none") services.emplace_back("has a way out for IPv4");
-  if (status.at("way_out_ipv6") != "none") services.emplace_back("has a way out for IPv6");
+  if (status.at("way_out_ipv4") != "none") services.emplace_back(kWayOut4);
+  if (status.at("way_out_ipv6") != "none") services.emplace_back(kWayOut6);
   size_t radios = 0;
   for (const Json& hostapd : status.at("hostapd")) {
     if (hostapd.at("attached") == true)
@@ -50,16 +58,30 @@ Condition Condition::of(const Json& status, const std::function<bool(InterfaceId
   return {ailments_in(status), services};
 }
 
-std::string Condition::loss_since(const Condition& before) const {
+std::vector<std::string> Condition::losses_since(const Condition& before) const {
+  std::vector<std::string> losses;
   for (const std::string& ailment : ailments) {
-    if (std::ranges::count(before.ailments, ailment) == 0) return ailment;
+    if (std::ranges::count(before.ailments, ailment) == 0) losses.push_back(ailment);
   }
   // 0.5.0 notes no services.
   for (const std::string& service :
        before.services.empty() ? std::vector<std::string>{kSetsUp} : before.services) {
-    if (std::ranges::count(services, service) == 0) return "it no longer " + service;
+    if (std::ranges::count(services, service) == 0) losses.push_back(no_longer(service));
   }
-  return {};
+  return losses;
+}
+
+ColdStart::Losses losses_after_boot(const Json& status, const Condition& before) {
+  std::vector<std::string> all = Condition::of(status).losses_since(before);
+  for (const std::string& far : {no_longer(kWayOut4), no_longer(kWayOut6), {kNoWayOut}, {kBehind}})
+    std::erase(all, far);
+  std::ranges::sort(all);
+  const auto lost = [&](const std::string& loss) { return std::ranges::binary_search(all, loss); };
+  // A modem's interface may come at any time.
+  const bool lacks_interface = std::ranges::any_of(status.at("interfaces"), [&](const Json& interface) {
+    return interface.at("role") != "uplink" && interface.at("present") != true && lost(not_up(interface));
+  });
+  return {.all = all, .alone = lost(kAlone), .own_fault = lacks_interface || lost(no_longer(kSetsUp))};
 }
 
 }  // namespace tidemesh::shell

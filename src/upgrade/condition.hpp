@@ -1,6 +1,7 @@
 #pragma once
 
 #include "commands/json.hpp"
+#include "upgrade/cold_start.hpp"
 
 namespace tidemesh::shell {
 
@@ -10,9 +11,13 @@ struct Condition {
   std::vector<std::string> services;  // each completes "it no longer"
 
   // `status` is the daemon's. A mesh interface is a service if `matters` says so of its number.
-  static Condition of(const Json& status, const std::function<bool(InterfaceId)>& matters);
+  static Condition of(
+      const Json& status, const std::function<bool(InterfaceId)>& matters = [](InterfaceId) { return true; });
   // Empty if this is no worse.
-  std::string loss_since(const Condition& before) const;
+  std::vector<std::string> losses_since(const Condition& before) const;
 };
+
+// Without those that only routers far away can mend, for which the whole district would restart at once.
+ColdStart::Losses losses_after_boot(const Json& status, const Condition& before);
 
 }  // namespace tidemesh::shell

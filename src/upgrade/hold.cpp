@@ -9,7 +9,6 @@
 #include "admin/switchover.hpp"
 #include "linux/io/process.hpp"
 #include "linux/io/text.hpp"
-#include "upgrade/starts.hpp"
 
 namespace tidemesh::shell {
 namespace {
@@ -29,7 +28,6 @@ constexpr const char* kChange = "/next/change";
 // folder. The second is for Starts.
 constexpr const char* kSpent = "/switched";
 constexpr const char* kStarts = "/starts";
-constexpr std::string_view kNeverStarted = "-";
 
 bool is_file(const std::string& path) {
   std::error_code absent;
@@ -137,7 +135,7 @@ void Hold::stage(const std::string& state_dir, const admin::Staged& change, cons
       os::save_durably(next, os::read_file(self_, kLargestProgram), 0700);
     save_text(staged_settings(), settings);
     save_text(folder_ + kSpent, fmt::format("{}", fmt::join(kept, "\n")));
-    save_text(folder_ + kStarts, kNeverStarted);
+    Starts(folder_ + kStarts).reserve();
     announce_to_last_release(change, keys);
     save_text(folder_ + kChange, change.label + '\n' + change.terms);
   } catch (const std::exception&) {
@@ -235,21 +233,16 @@ std::string Hold::choose_program() const {
   return {};
 }
 
-Hold::Start Hold::note_start() const {
-  if (!on_trial()) return Start::usual;
-  const Starts starts(folder_ + kStarts);
-  if (starts.in_this_boot() >= Starts::kMostCrashes) return Start::after_crashes;
-  const Start start = os::read_text_if_there(folder_ + kStarts) == kNeverStarted ? Start::first
-                      : starts.all() > 0                                         ? Start::again
-                                                                                 : Start::usual;
-  starts.add();
-  return start;
-}
-
-// A switch that fell due during the stop has yet to have its first start.
-void Hold::note_stop() const {
-  if (on_trial() && os::read_text_if_there(folder_ + kStarts) != kNeverStarted)
-    Starts(folder_ + kStarts).clear();
+// Going back parts the router from the district, so no number of power cuts does that.
+Trial Hold::trial(std::function<void()> clean_up) const {
+  const auto go_back = [this, clean_up = std::move(clean_up)](const std::string& why) {
+    clean_up();
+    for (const char* name : {kChange, "/staged"}) fs::remove(folder_ + name);
+    move_durably(folder_ + kSetAside, folder_ + kHeld);
+    erase_staged();
+    os::log("{}, so this router goes back to its held copy", why);
+  };
+  return {Starts(folder_ + kStarts), {kTrial, Starts::kMostCrashes}, go_back};
 }
 
 void Hold::end_trial() const try {
@@ -264,12 +257,6 @@ void Hold::end_trial() const try {
   os::log("what is installed is not what was staged, so this router stays held until --release");
 } catch (const std::system_error& error) {
   os::log_line(error.what());
-}
-
-void Hold::fall_back() const {
-  for (const char* name : {kChange, "/staged"}) fs::remove(folder_ + name);
-  move_durably(folder_ + kSetAside, folder_ + kHeld);
-  erase_staged();
 }
 
 }  // namespace tidemesh::shell

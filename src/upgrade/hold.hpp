@@ -2,6 +2,7 @@
 
 #include "admin/rows.hpp"
 #include "linux/io/system.hpp"
+#include "upgrade/trial.hpp"
 
 namespace tidemesh::shell {
 
@@ -54,13 +55,10 @@ class Hold {
   // The disk was missing at the start, and has come with copies that this daemon should have run.
   bool found_late() const { return disk_missed_ && !program().empty(); }
 
-  enum class Start : uint8_t { usual, first, again, after_crashes };  // the last three only during a trial
-  Start note_start() const;
-  void note_stop() const;
+  // Its way back calls `clean_up`, and then holds the router as before the switch, with nothing staged.
+  Trial trial(std::function<void()> clean_up) const;
   // A router that runs the staged copies stays held on those. Any other is released.
   void end_trial() const;
-  // Holds the router as before the switch, with nothing staged. It must be on trial.
-  void fall_back() const;
 
  private:
   bool disk_missing() const;

@@ -8,13 +8,16 @@ constexpr Duration kEvery = 1s;
 constexpr Duration kPatience = 50ms;
 // A router whose disk hangs could not switch.
 constexpr Duration kHung = 2s;
+// To end a trial, if the disk refused.
+constexpr Duration kTryAgain = 10s;
 
 }  // namespace
 
 void HoldWatch::begin(Time now) {
   begun_ = now;
+  if (!last(now).on_trial) trial_ends_ = kNever;
   const bool proven = now >= trial_ends_;
-  if (proven) trial_ends_ = kNever;
+  if (proven) trial_ends_ = now + kTryAgain;
   thread_->add([this, proven] {
     if (proven) hold_.end_trial();
     const Time start = os::now();

@@ -9,8 +9,6 @@
 
 #include "core/sealed.hpp"
 #include "linux/io/process.hpp"
-#include "upgrade/hold.hpp"
-#include "upgrade/starts.hpp"
 
 namespace tidemesh::shell {
 namespace {
@@ -30,20 +28,19 @@ constexpr const char* kReplaces = "/replaces";
 constexpr const char* kStarted = "/started";
 // Its program knows of kChoice, and says when its start was sound. That of 0.5.0 does neither.
 constexpr const char* kPassed = "/passed";
+constexpr const char* kPassedCold = "/passed-cold";
 constexpr const char* kSettingsOnly = "/settings-only";
 constexpr const char* kWhy = "/why";
 
-// Beyond the longest trial, for a start and for the disk.
-constexpr Duration kHung = 1min;
 // A power cut is no fault of the program's, but so many in a row may be crashes of the whole router.
 constexpr size_t kMostBoots = 4;
 constexpr const char* kKeepsFailing = "it passed its trial, but now fails to start";
+constexpr const char* kWorksBadly = "it passed its trial, but works badly after a boot";
+// The copy of the settings counts as earlier than any update, so that a router with a new disk fetches its
+// own.
+constexpr admin::Serial kSerialOfCopy = 1ms;
 
 bool is_there(const std::string& path) { return access(path.c_str(), F_OK) == 0; }
-
-Slots::Note note_in(const std::string& slot) {
-  return slot.empty() ? Slots::Note() : load_fields<Slots::Note>(slot + kNote);
-}
 
 // It is kept in the environment, which needs no disk, and outlasts exec.
 struct Choice {
@@ -61,11 +58,6 @@ std::optional<Choice> choice_in(const std::string& state_dir) {
   return rest == ' ' + state_dir ? std::optional(Choice{in_use, latest}) : std::nullopt;
 }
 
-// It outlasts exec, and ends a program that never comes to a verdict.
-void set_alarm(const std::string& slot) {
-  alarm((note_in(slot).trial * (1 + Slots::kPatience) + kHung) / 1s);
-}
-
 std::string checksum_of_self() {
   const os::Fd file(os::check(open(Hold::kSelf, O_RDONLY | O_CLOEXEC), "cannot read this program"));
   Buffer block(admin::kBlockSize);
@@ -78,16 +70,36 @@ std::string checksum_of_self() {
 
 }  // namespace
 
+Slots::Slots(const std::string& state_dir, const std::string& own_settings)
+    : state_dir_(state_dir),
+      folder_(state_dir + "/update"),
+      copy_(own_settings.empty() ? "" : own_settings + ".update") {}
+
+Slots::Note Slots::note_in(const std::string& slot) const {
+  if (slot.empty()) return {};
+  return slot == copy_ ? Note{kSerialOfCopy, 1min} : load_fields<Note>(slot + kNote);
+}
+
+bool Slots::has_trial() const { return is_there(folder_ + kTrial); }
+
 bool Slots::on_trial() const { return in_use() == folder_ + kTrial; }
 
 std::string Slots::in_use() const {
   const std::optional<Choice> choice = choice_in(state_dir_);
-  if (!choice) return folder_ + (can_write(folder_ + kTrial + kStarted) ? kTrial : kCurrent);
+  if (!choice) return can_write(folder_ + kTrial + kStarted) ? folder_ + kTrial : last_passed();
   if (choice->in_use == admin::Serial{}) return {};
+  if (choice->in_use == kSerialOfCopy) return copy_;
   for (const char* slot : {kTrial, kCurrent, kPrevious}) {
     if (note_in(folder_ + slot).serial == choice->in_use) return folder_ + slot;
   }
   return {};
+}
+
+std::string Slots::last_passed() const {
+  for (const char* slot : {kCurrent, kPrevious}) {
+    if (is_there(folder_ + slot)) return folder_ + slot;
+  }
+  return !copy_.empty() && is_there(copy_ + kSettings) ? copy_ : "";
 }
 
 admin::Serial Slots::latest() const {
@@ -99,15 +111,22 @@ bool Slots::outdated() const {
   return choice && latest() != admin::Serial{} && latest() != choice->latest;
 }
 
-bool Slots::provisional() const { return note_in(in_use()).serial != note_in(folder_ + kCurrent).serial; }
+bool Slots::provisional() const {
+  const std::optional<Choice> choice = choice_in(state_dir_);
+  return choice && choice->in_use != note_in(folder_ + kCurrent).serial;
+}
 
-std::string Slots::settings() const {
+Slots::Overrides Slots::settings() const {
+  const auto file_in = [](const std::string& slot) {
+    return !slot.empty() && is_there(slot + kSettings) ? slot + kSettings : "";
+  };
   const std::string slot = in_use();
-  return !slot.empty() && is_there(slot + kSettings) ? slot + kSettings : "";
+  return {file_in(slot), on_trial() || slot == last_passed() ? "" : file_in(last_passed())};
 }
 
 Slots::Contents Slots::contents() const {
   Contents contents{.current = note_in(on_trial() ? folder_ + kCurrent : in_use()),
+                    .last_passed = note_in(last_passed()),
                     .failed = note_in(folder_ + kFailed),
                     .why_failed = os::read_text_if_there(folder_ + kFailed + kWhy)};
   contents.settings_only = !in_use().empty() && is_there(in_use() + kSettingsOnly);
@@ -122,8 +141,18 @@ Slots::Contents Slots::contents() const {
     contents.trial = note_in(in_use());
     return contents;
   }
+  contents.only_copy = !copy_.empty() && last_passed() == copy_;
   contents.stands_in = note_in(folder_ + kCurrent).serial > contents.current.serial && !outdated();
-  if (contents.stands_in) count_as_failed(kCurrent, kKeepsFailing);
+  std::optional<ColdStart> cold = outdated() ? std::nullopt : cold_start();
+  // The one whose turn it is may have failed to start.
+  if (cold && contents.stands_in && !cold->earliers_turn()) cold.reset();
+  if (cold && !contents.stands_in && cold->earliers_turn()) cold->turn = ColdStart::Turn::update_stays;
+  contents.cold_start = cold;
+  if (cold && cold->turn == ColdStart::Turn::earlier) {
+    contents.current = note_in(current);  // nothing is known against it yet
+  } else if (contents.stands_in) {
+    count_as_failed(kCurrent, cold ? kWorksBadly : kKeepsFailing);
+  }
   if (Starts(folder_ + kTrial + kStarted).all() > 0 && !outdated())
     count_as_failed(kTrial, "its disk failed during the trial");
   return contents;
@@ -155,7 +184,6 @@ std::string Slots::program_in(const std::string& slot) const {
 
 std::string Slots::program_for_command() const { return own_slot().empty() ? program_in(in_use()) : ""; }
 
-// Or the package that an update replaced would hand over to it again, if it were installed to go back.
 void Slots::retire_superseded() const {
   for (const char* slot : {kCurrent, kPrevious}) {
     const std::string replaces = folder_ + slot + kReplaces;
@@ -165,54 +193,65 @@ void Slots::retire_superseded() const {
   }
 }
 
-std::string Slots::program_for_start(bool switching) const {
+std::string Slots::program_for_start(const Hold& hold) const {
   if (choice_in(state_dir_)) return {};
-  if (!switching) retire_superseded();
-  const std::string slot = switching       ? folder_ + kCurrent
-                           : start_trial() ? folder_ + kTrial
-                                           : start_passed_update();
+  copy_settings();
+  const std::string slot = hold.on_trial()                 ? last_passed()
+                           : !hold.held() && start_trial() ? folder_ + kTrial
+                                                           : start_passed_update();
   setenv(kChoice, fmt::format("{} {} {}", note_in(slot).serial / 1ms, latest() / 1ms, state_dir_).c_str(), 1);
   // A program that knows of no choice would take the settings that were passed over.
   const bool usual = slot == folder_ + (is_there(folder_ + kTrial + kStarted) ? kTrial : kCurrent);
   return usual || is_there(slot + kPassed) ? program_in(slot) : "";
 }
 
+Trial Slots::trial() const {
+  return {Starts(folder_ + kTrial + kStarted),
+          {.longest = note_in(folder_ + kTrial).longest(), .most_crashes = 1, .most_starts = kMostBoots},
+          [this](const std::string& why) { go_back(why); }};
+}
+
 // A trial whose start cannot be counted, as on a read-only disk, would have no way back.
 bool Slots::start_trial() const try {
-  const std::string trial = folder_ + kTrial;
-  if (!is_there(trial)) {
+  const std::string slot = folder_ + kTrial;
+  if (!is_there(slot)) {
     bring_back_previous();
     return false;
   }
-  const Starts starts(trial + kStarted);
-  if (!own_slot().empty()) return starts.in_this_boot() > 0 && can_write(trial + kStarted);
-  if (starts.in_this_boot() > 0) {
-    go_back("the new program crashed or hung");
-    return false;
-  }
-  if (starts.all() >= kMostBoots) {
-    go_back(fmt::format("the router went down {} times during its trial", kMostBoots));
-    return false;
-  }
+  if (!own_slot().empty()) return Starts(slot + kStarted).in_this_boot() > 0 && can_write(slot + kStarted);
   const std::string installed = checksum_of_self();
-  if (!is_there(trial + kReplaces)) os::save_durably(trial + kReplaces, os::bytes_of(installed));
+  if (!is_there(slot + kReplaces)) os::save_durably(slot + kReplaces, os::bytes_of(installed));
   // A package that was installed since would pass the trial in the update's name, so that begins afresh.
-  if (os::read_text(trial + kReplaces) != installed) {
+  if (os::read_text(slot + kReplaces) != installed) {
     go_back("another package has been installed");
     fs::remove_all(folder_ + kFailed);
     return false;
   }
-  if (!starts.add()) return false;
-  set_alarm(trial);
-  return true;
+  return trial().start() == Trial::Start::counted;
 } catch (const std::system_error& error) {
   os::log_line(error.what());
   return false;
 }
 
 // In memory, so that it needs nothing of the disk, and each boot tries the update afresh.
-std::string Slots::failed_starts() const {
-  return fmt::format("/run/tidemesh/{:08x}-starts", checksum(os::bytes_of(state_dir_)));
+std::string Slots::run_file(const std::string& name) const {
+  return fmt::format("/run/tidemesh/{:08x}-{}", checksum(os::bytes_of(state_dir_)), name);
+}
+
+std::string Slots::cold_start_file() const {
+  return run_file(fmt::format("cold-{}", note_in(folder_ + kCurrent).serial / 1ms));
+}
+
+std::optional<ColdStart> Slots::cold_start() const {
+  const std::string slot = folder_ + kCurrent;
+  if (!is_there(slot + kPassed) || is_there(slot + kPassedCold) || Starts(slot + kPassed).in_this_boot() > 0)
+    return std::nullopt;
+  return load_fields<ColdStart>(cold_start_file());
+}
+
+void Slots::note_cold_start(const ColdStart& next) const {
+  if (next.turn == ColdStart::Turn::passed) os::try_to_save(folder_ + kCurrent + kPassedCold, {});
+  save_fields(cold_start_file(), next);
 }
 
 // A trial shows only a warm start, and the machine may change. So if an update keeps failing, the one before
@@ -222,14 +261,17 @@ std::string Slots::start_passed_update() const {
   for (const char* slot : {kCurrent, kPrevious}) {
     if (is_there(folder_ + slot)) line.push_back(folder_ + slot);
   }
+  if (!line.empty() && !is_there(line.front() + kPassed)) return line.front();
+  if (line.empty()) line.push_back(last_passed());
+  if (line.front().empty()) return {};
   line.emplace_back();
-  if (line.size() == 1 || !is_there(line.front() + kPassed)) return line.front();
   std::error_code logged_below;
   fs::create_directory(os::folder_of(failed_starts()), logged_below);
   const Starts starts(failed_starts());
   const size_t failures = starts.in_this_boot() % Starts::kRound;
   starts.add();
-  set_alarm(line.front());
+  expect_verdict(note_in(line.front()).longest());
+  if (failures == 0 && cold_start().value_or(ColdStart()).earliers_turn()) return line[1];
   const size_t place = failures - std::min(failures, Starts::kMostCrashes - 1);
   return line[place < line.size() ? place : 0];
 }
@@ -239,12 +281,8 @@ bool Slots::owes_another_try() const {
 }
 
 void Slots::note_sound_start() const {
-  alarm(0);
+  note_verdict();
   unlink(failed_starts().c_str());
-}
-
-void Slots::note_stop() const {
-  if (on_trial()) unlink((folder_ + kTrial + kStarted).c_str());
 }
 
 // A new router may come with a later release than the district's last bundle. It takes only the settings.
@@ -284,10 +322,8 @@ void Slots::keep_as_proven() const {
 
 void Slots::begin_trial(const Note& note) const {
   save_fields(folder_ + kNext + kNote, note);
-  // The way back must lead to what works.
-  if (in_use() == folder_ + kPrevious && is_there(folder_ + kCurrent)) give_up(kCurrent, kKeepsFailing);
   bring_back_previous();
-  if (is_there(folder_ + kTrial)) give_up(kTrial, "its trial could not begin");
+  if (is_there(folder_ + kTrial)) give_up_trial("its trial could not begin");
   fs::remove_all(folder_ + kFailed);
   fs::rename(folder_ + kNext, folder_ + kTrial);
   os::sync_folder(folder_);
@@ -295,7 +331,7 @@ void Slots::begin_trial(const Note& note) const {
 
 // After the first step, a kill or a power cut only makes the trial begin again.
 void Slots::pass_trial() const {
-  alarm(0);
+  note_verdict();
   const std::string trial = folder_ + kTrial;
   if (!is_there(trial)) return os::sync_folder(folder_);  // an earlier call failed only at that
   if (is_there(trial + kStarted)) fs::rename(trial + kStarted, trial + kPassed);
@@ -308,13 +344,27 @@ void Slots::pass_trial() const {
   }
   fs::rename(trial, folder_ + kCurrent);
   os::sync_folder(folder_);
+  copy_settings();
   fs::remove_all(folder_ + kNext);
+}
+
+void Slots::copy_settings() const try {
+  if (copy_.empty() || !is_there(folder_ + kCurrent)) return;
+  const std::string original = folder_ + kCurrent + kSettings;
+  const std::string text = os::is_absent(original) ? "" : os::read_text(original);
+  if (text == os::read_text_if_there(copy_ + kSettings)) return;
+  os::make_folders(copy_, 0700);
+  os::sync_folder(os::folder_of(copy_));
+  text.empty() ? fs::remove(copy_ + kSettings) : os::replace_file(copy_ + kSettings, os::bytes_of(text));
+  os::sync_folder(copy_);
+} catch (const std::system_error& error) {
+  os::log("{}; if its disk is mounted late, this router will lack the update's settings", error.what());
 }
 
 void Slots::go_back(const std::string& why) const {
   os::log("{}, so this router goes back to what it ran before the update", why);
   bring_back_previous();
-  give_up(kTrial, why);
+  give_up_trial(why);
 }
 
 void Slots::bring_back_previous() const {
@@ -322,9 +372,9 @@ void Slots::bring_back_previous() const {
     fs::rename(folder_ + kPrevious, folder_ + kCurrent);
 }
 
-void Slots::give_up(const std::string& slot, const std::string& why) const {
+void Slots::give_up_trial(const std::string& why) const {
   fs::remove_all(folder_ + kFailed);
-  fs::rename(folder_ + slot, folder_ + kFailed);
+  fs::rename(folder_ + kTrial, folder_ + kFailed);
   os::sync_folder(folder_);
   fs::remove(folder_ + kFailed + kProgram);
   os::try_to_save(folder_ + kFailed + kWhy, os::bytes_of(why));

@@ -9,6 +9,8 @@
 namespace tidemesh::shell {
 namespace {
 
+constexpr std::string_view kNeverStarted = "-";
+
 std::string this_boot() {
   return std::string(os::trim(os::read_text_if_there("/proc/sys/kernel/random/boot_id")));
 }
@@ -23,6 +25,10 @@ std::vector<std::string> Starts::boots() const {
   }
   return boots;
 }
+
+void Starts::reserve() const { os::save_durably(path_, os::bytes_of(kNeverStarted)); }
+
+bool Starts::reserved() const { return os::read_text_if_there(path_) == kNeverStarted; }
 
 size_t Starts::in_this_boot() const { return std::ranges::count(boots(), this_boot()); }
 

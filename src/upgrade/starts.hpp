@@ -5,8 +5,8 @@
 
 namespace tidemesh::shell {
 
-// The starts of a program that have not ended well, by which an update and a switch both know when to go
-// back. The file has a line for each, with the machine's boot id. All of this waits for that file.
+// The starts of a program that have not ended well. The file has a line for each, with the machine's boot id.
+// All of this waits for that file.
 class Starts {
  public:
   static constexpr size_t kMostCrashes = 5;
@@ -15,6 +15,9 @@ class Starts {
 
   explicit Starts(std::string path) : path_(std::move(path)) {}
 
+  // Makes the file before the first start, since the disk may be full by then. This one throws.
+  void reserve() const;
+  bool reserved() const;
   size_t all() const { return boots().size(); }
   // A power cut is no fault of the program's.
   size_t in_this_boot() const;

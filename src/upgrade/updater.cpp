@@ -28,8 +28,21 @@ constexpr Duration kLastRetry = 6h;
 // A start that lasts this long, or as long as the update's trial, has not failed.
 constexpr Duration kSoundStart = 1min;
 
+bool is_switching(const Json& status) {
+  return status.at("held") == true || status.at("switch_on_trial") == true;
+}
+
+std::string fault_in(const Slots::Contents& contents, const std::string& copy) {
+  if (contents.only_copy)
+    return "state_dir lacks the last update, so the installed program runs with the settings in " + copy;
+  if (!contents.stands_in) return {};
+  return contents.cold_start
+             ? "this router was unwell after its boot, so what ran before the last update runs for a while"
+             : "the last update fails to start, so an earlier program runs until the next start or update";
+}
+
 std::string obstacle_in(const Json& status) {
-  if (status.at("held") == true || status.at("switch_on_trial") == true) return "it is held for a switch";
+  if (is_switching(status)) return "it is held for a switch";
   // It could not tell whether the update cuts it off.
   if (status.at("routers") == 1 && status.at("known_routers") > 1) return "it reaches no other router";
   return {};
@@ -57,16 +70,16 @@ void log_if_any(const std::string& error) {
 
 }  // namespace
 
-Updater::Updater(const std::string& state_dir, const Settings& settings, Router& router, os::EventLoop& loop,
-                 os::Disk& disk, std::function<Json()> status, std::function<void()> check_start)
-    : slots_(state_dir),
+Updater::Updater(Slots slots, const Settings& settings, Router& router, os::EventLoop& loop, os::Disk& disk,
+                 std::function<Json()> status, std::function<void()> check_start)
+    : slots_(std::move(slots)),
       settings_(settings),
       router_(router),
       disk_(disk),
       status_(std::move(status)),
       check_start_(std::move(check_start)),
       retry_after_(kFirstRetry),
-      mount_(mount_of(state_dir)),
+      mount_(mount_of(os::folder_of(slots_.folder()))),
       worker_(loop) {
   router.admin(started_).installation.update = [this] { return state(); };
   take(read_disk());
@@ -86,10 +99,7 @@ void Updater::take(const OnDisk& found) {
   if (found.has_bundle || spreader().have() > 0) load_at_ = os::now();
   wants_restart_ |= found.needs_restart;
   if (found.needs_restart) os::log("restarting to run the update that is on the disk");
-  os::report_fault("update", contents_.stands_in
-                                 ? "the last update fails to start, so an earlier program and its "
-                                   "settings run until the next start or update"
-                                 : "");
+  os::report_fault("update", fault_in(contents_, slots_.copy()));
 }
 
 // A disk may be mounted over the state folder at any time.
@@ -238,11 +248,12 @@ void Updater::poll(Time now) {
   // A bundle that is being given must be in its place first.
   if (now >= load_at_ && free() && jobs_.empty() && !worker_.busy()) load_bundle();
   const bool on_trial = contents_.trial.serial != Serial{};
-  const Duration trial = (contents_.stands_in ? contents_.failed : contents_.current).trial;
-  if (!settled_ && !on_trial && now >= started_ + std::min(trial, kSoundStart)) {
+  if (!settled_ && !on_trial && now >= started_ + std::min(contents_.last_passed.trial, kSoundStart)) {
     settled_ = true;
     slots_.note_sound_start();
   }
+  if (contents_.cold_start && free() && take_chore(now, judge_at_, 1s))
+    judge_cold_start(*contents_.cold_start, now);
   const Serial serial = std::as_const(*this).spreader().manifest().serial;
   if ((on_trial || serial != Serial{}) && now >= look_at_ && free()) {
     look_at_ = now + kLookEvery;
@@ -345,9 +356,9 @@ void Updater::install() {
 void Updater::judge_trial(Time now) {
   const Slots::Note& note = contents_.trial;
   if (now < started_ + note.trial) return;
-  const std::string loss =
-      Condition::of(status_(), [](InterfaceId) { return true; }).loss_since({note.ailments, note.services});
-  if (loss.empty()) {
+  const std::vector<std::string> losses =
+      Condition::of(status_()).losses_since({note.ailments, note.services});
+  if (losses.empty()) {
     if (!trouble_.empty()) return;
     take_step([this] { slots_.pass_trial(); },
               [this] {
@@ -355,10 +366,10 @@ void Updater::judge_trial(Time now) {
                 contents_.lacks_program = false;
                 os::log("the update has passed its trial");
               });
-  } else if (now >= started_ + note.trial * (1 + Slots::kPatience)) {
+  } else if (now >= started_ + note.longest()) {
     // If the disk cannot record this, the next start passes the trial over.
     stepping_ = true;
-    add_job([this, loss] { slots_.go_back(loss); },
+    add_job([this, loss = losses.front()] { slots_.go_back(loss); },
             [this](const std::string& error) {
               log_if_any(error);
               wants_restart_ = true;
@@ -366,12 +377,34 @@ void Updater::judge_trial(Time now) {
   }
 }
 
+void Updater::judge_cold_start(const ColdStart& cold_start, Time now) {
+  const Json status = status_();
+  if (is_switching(status)) return contents_.cold_start.reset();
+  const Slots::Note& note = contents_.last_passed;
+  const ColdStart::Losses losses = losses_after_boot(status, {note.ailments, note.services});
+  const std::optional<ColdStart::Turn> turn = cold_start.next(losses, now - started_, note.trial);
+  if (!turn) return;
+  const bool passed = turn == ColdStart::Turn::passed;
+  judge_at_ = now + kSoundStart;  // should the job fail
+  add_job(
+      [this, passed, next = ColdStart{*turn, losses.all}] {
+        if (!passed) check_start_();
+        slots_.note_cold_start(next);
+      },
+      [this, passed](const std::string& error) {
+        if (!error.empty()) return os::log_line(error);
+        contents_.cold_start.reset();
+        if (!passed) os::log("restarting to compare the last update with what ran before it");
+        wants_restart_ |= !passed;
+      });
+}
+
 Updater::Step Updater::step_with(const admin::Spreader& bundle) const {
   const Serial serial = bundle.manifest().serial;
   const bool whole = contents_.current.serial == serial && !contents_.lacks_program;
   if (whole || contents_.current.serial > serial) return Step::installed;
   if (contents_.failed.serial == serial) return Step::went_back;
-  if (contents_.trial.serial >= serial) return Step::on_trial;
+  if (contents_.trial.serial >= serial && trouble_.empty()) return Step::on_trial;
   if (!trouble_.empty() || !obstacle_.empty()) return Step::unable;
   return bundle.complete() ? Step::waiting : Step::fetching;
 }

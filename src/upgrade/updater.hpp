@@ -15,8 +15,8 @@ class Updater {
  public:
   // `status` is the daemon's. `check_start` is for any thread, and throws if the daemon could not start
   // again. This waits for the disk, and nothing later does.
-  Updater(const std::string& state_dir, const Settings& settings, Router& router, os::EventLoop& loop,
-          os::Disk& disk, std::function<Json()> status, std::function<void()> check_start);
+  Updater(Slots slots, const Settings& settings, Router& router, os::EventLoop& loop, os::Disk& disk,
+          std::function<Json()> status, std::function<void()> check_start);
 
   void poll(Time now);
   // Once the router has been polled too, since it asks for most of them.
@@ -81,6 +81,7 @@ class Updater {
   const Shelf* due() const;
   void install();
   void judge_trial(Time now);
+  void judge_cold_start(const ColdStart& cold_start, Time now);
   Step step_with(const admin::Spreader& bundle) const;
   Step step() const { return step_with(spreader()); }
   std::optional<admin::UpdateState> state() const;
@@ -112,6 +113,7 @@ class Updater {
   os::Disk::Receipt mount_checked_ = [] { return true; };
   Time check_mount_at_;
   Time look_at_;
+  Time judge_at_;
   Time survey_from_;
   // Two for each neighbour that is served, one for each tidemeshctl that waits, and a few more.
   std::deque<std::pair<os::Worker::Job, os::Worker::Done>> jobs_;

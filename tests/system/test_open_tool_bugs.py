@@ -4,7 +4,7 @@ import pytest
 
 from rig import Network, wait_for
 from rig.open_bug import open_bug, the_bug
-from rig.updating import CTL, UPDATED, Desk, begin_another_boot, started, supervised, wait_for_steps
+from rig.updating import CTL, UPDATED, Desk, started, supervised, wait_for_steps
 from test_restore import restore
 from test_restored_id import back_up
 
@@ -36,24 +36,3 @@ def test_an_update_that_is_overtaken_by_one_that_stops_is_passed_on(net: Network
         wait_for("the good one to pass its trial", (lead.folder / UPDATED).exists, 60)
         with the_bug():
             wait_for("it to be passed on", (other.folder / UPDATED).exists, 30)
-
-
-@pytest.mark.long
-@open_bug("an update that starts after a boot is not judged again")
-def test_an_update_that_loses_one_of_two_links_after_a_power_cut_yields(net: Network, desk: Desk) -> None:
-    _, router, _ = routers = net.line(3)
-    west, east = router.mesh
-    router.settings.update(operator_key=desk.key, mesh=[west, east, "renamed0"])
-    for each in routers:
-        each.start()
-    wait_for("them to meet", lambda: router.number("routers") == 3)
-    with supervised([router]):
-        router.run(CTL, "update", desk.sign("next", f'mesh = ["{west}", "{east}"]', trial_s=5))
-        wait_for_steps(router, "next", installed=1, unaware=2)
-    router.kill()
-    begin_another_boot(router)
-    for change in [f"{east} down", f"{east} name renamed0", "renamed0 up"]:
-        router.run(f"ip link set {change}")
-    wait_for("its loss", lambda: routers[2].number("routers") == 1)
-    with supervised([router]), the_bug():
-        wait_for("the link to be used again", lambda: routers[2].number("routers") == 3, 75)

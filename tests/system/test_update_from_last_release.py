@@ -14,6 +14,7 @@ from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
 from rig.open_bug import open_bug, the_bug
 from rig.providers import calling
 from rig.state import kept_by
+from rig.switching import restart_after_switch, tidemeshd
 from rig.updating import (CTL, FAST, UPDATED, Desk, begin_another_boot, program_of, progress, supervised,
                           wait_for_steps)
 
@@ -122,14 +123,23 @@ def test_the_update_itself_drops_settings_that_fail_after_a_power_cut(net: Netwo
     assert program_of(router) == UPDATED
 
 
-def test_the_old_package_runs_when_it_is_installed_again_after_the_new_one(net: Network, desk: Desk) -> None:
+@pytest.mark.parametrize("way", ["restart", "switch"])
+def test_the_old_package_runs_when_it_is_installed_again_after_the_new_one(net: Network, desk: Desk,
+                                                                           way: str) -> None:
     router, _ = net.line(2, operator_key=desk.key)
     router.program = [OLD / "tidemeshd"]
     net.start(router)
     with supervised([router]):
         router.run(CTL, "update", desk.sign("next", trial_s=5))
         wait_for_steps(router, "next", installed=1)
-    for release in [BUILD, OLD]:
+    if way == "switch":
+        assert tidemeshd(router, "--hold") == ""
+        router.program = [BUILD / "tidemeshd"]
+        assert tidemeshd(router, "--stage", "next") == ""
+        router.ctl("switch", "next", "--force", "--operator-key", str(desk.folder / "secret"))
+        restart_after_switch(router)
+        wait_for("the end of its trial", lambda: not router.ctl("status")["switch_on_trial"], 90)
+    for release in [OLD] if way == "switch" else [BUILD, OLD]:
         router.stop()
         router.program = [release / "tidemeshd"]
         net.start(router)

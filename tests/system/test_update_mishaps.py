@@ -5,7 +5,6 @@ import socket
 import pytest
 
 from rig import SOURCE, Network, Router, holds_for, wait_for
-from rig.open_bug import open_bug, the_bug
 from rig.state import kept_by, use
 from rig.switching import START_AGAIN, install, start_as_it_is, tidemeshd
 from rig.tracing import traced
@@ -13,6 +12,7 @@ from rig.updating import (CTL, FAST, UPDATED, Desk, begin_another_boot, is_start
                           started, supervised, wait_for_steps)
 
 pytestmark = pytest.mark.long
+PORTAL_PAGE, METRICS = 'portal_page = "http://10.99.0.1/"\n', 'metrics_listen = "127.0.0.1:9100"\n'
 
 
 def marked(number: int) -> str:
@@ -61,7 +61,7 @@ def test_a_program_that_hangs_in_its_check_is_named_and_holds_up_no_stop(net: Ne
 def test_an_update_that_fails_only_after_a_power_cut_yields_to_the_one_before(net: Network, desk: Desk) -> None:
     router = lone_router(net, desk)
     update(desk, [router], 1)
-    update(desk, [router], 2, 'metrics_listen = "127.0.0.1:9100"')
+    update(desk, [router], 2, METRICS)
     router.kill()
     begin_another_boot(router)
     with router.inside():
@@ -83,7 +83,7 @@ def updated_beside_an_unaware_router(net: Network, desk: Desk) -> list[Router]:
         each.start()
     wait_for("them to meet", lambda: router.number("routers") == 2)
     with supervised([router]):
-        router.run(CTL, "update", desk.sign("u1", marked(1) + f'mesh = ["{router.mesh[0]}"]', trial_s=5))
+        router.run(CTL, "update", desk.sign("u1", f'{marked(1)}{PORTAL_PAGE}mesh = ["{router.mesh[0]}"]', 5))
         wait_for_steps(router, "u1", installed=1, unaware=1)
     router.kill()
     begin_another_boot(router)
@@ -185,6 +185,65 @@ def test_a_disk_that_comes_late_brings_its_update_back(net: Network, desk: Desk)
         wait_for_steps(router, "u1", installed=1)
 
 
+@pytest.mark.parametrize("mishaps", ["late disk", "taken port", "late disk and taken port"])
+@pytest.mark.parametrize("earlier", [0, 1])
+def test_a_portal_that_an_update_turned_on_stays_on(net: Network, desk: Desk, earlier: int,
+                                                    mishaps: str) -> None:
+    router = lone_router(net, desk)
+    if earlier:
+        update(desk, [router], 1)
+    update(desk, [router], 2, PORTAL_PAGE + METRICS)
+    router.kill()
+    begin_another_boot(router)
+    if "late disk" in mishaps:
+        router.run("mv state disk")
+    with router.socket() as squatter:
+        if "taken port" in mishaps:
+            squatter.bind(("127.0.0.1", 9100))
+        with supervised([router]):
+            answer = wait_for("an answer", lambda: router.attempt(CTL, "captive", "02:00:00:00:99:01").stdout)
+    assert '"captive":true' in answer and "last update" in str(router.ctl("status")["faults"])
+    assert ("fd00:2:" in router.run(CTL, "status")) == (mishaps == "late disk")
+
+
+def test_a_router_that_cannot_obey_an_updates_settings_runs_but_serves_no_phones(net: Network,
+                                                                                 desk: Desk) -> None:
+    router, _ = net.line(2, operator_key=desk.key, ipv6="2001:db8::/46")
+    net.start(router)
+    update(desk, [router], 1, PORTAL_PAGE + 'dns = ["2001:db8:53::53"]')
+    router.stop()
+    router.start(ipv6=None)
+    with supervised([router]):
+        wait_for_steps(router, "u1", went_back=1)
+    status = router.ctl("status")
+    assert "serves no phones" in str(status["faults"]) and "access" not in str(status["interfaces"])
+
+
+def test_a_router_with_a_new_disk_fetches_its_update_again(net: Network, desk: Desk) -> None:
+    _, router = routers = started(net, desk, 2)
+    update(desk, routers, 1)
+    router.stop()
+    router.run("rm -r state")
+    start_as_it_is(router)
+    assert "fd00:1:" in router.run(CTL, "status")
+    with supervised(routers):
+        wait_for("the program", (router.folder / UPDATED).exists, 120)
+    assert router.ctl("status")["faults"] == []
+
+
+def test_a_second_daemon_that_is_started_by_mistake_ends_no_update(net: Network, desk: Desk) -> None:
+    router = lone_router(net, desk)
+    update(desk, [router], 1)
+    mistake = f"{desk.program} --config {router.folder}/tidemesh.toml"
+    assert "6696" in router.attempt(mistake).stderr
+    router.stop()
+    net.start(router)
+    assert program_of(router) == UPDATED
+    begin_trial(desk, router, "", trial_s=1000)
+    assert "6696" in router.attempt(mistake).stderr
+    assert program_of(router) == "state/update/trial/tidemeshd"
+
+
 @pytest.mark.parametrize("settings, loss", [('mesh = ["to-r0"]', "meshes by to-r2"),
                                             ('mesh = ["to-r0", "to-r2", "spare"]', "can set up")],
                          ids=["left out", "not set up"])
@@ -213,8 +272,30 @@ def test_a_router_that_is_cut_off_begins_no_trial(net: Network, desk: Desk) -> N
 
 def test_a_hold_is_refused_during_a_trial(net: Network, desk: Desk) -> None:
     router = lone_router(net, desk)
-    begin_trial(desk, router, "", trial_s=1000)
+    router.run(CTL, "update", desk.sign("tried", trial_s=1000))
+    assert router.daemon.wait() == START_AGAIN and "on trial" in tidemeshd(router, "--hold")
+    net.start(router)
     assert "on trial" in tidemeshd(router, "--hold")
+
+
+def test_a_held_router_falls_back_too(net: Network, desk: Desk) -> None:
+    router = lone_router(net, desk)
+    update(desk, [router], 1)
+    update(desk, [router], 2, METRICS)
+    assert tidemeshd(router, "--hold") == ""
+    router.kill()
+    with router.socket() as squatter:
+        squatter.bind(("127.0.0.1", 9100))
+        with supervised([router]):
+            wait_for_settings(router, 1)
+    assert router.ctl("status")["held"]
+
+
+def test_a_sound_trial_that_its_disk_cannot_record_holds_up_no_wave(net: Network, desk: Desk) -> None:
+    router = lone_router(net, desk)
+    begin_trial(desk, router, "", trial_s=8)
+    router.run("mount --bind -o ro state state")
+    assert "Read-only" in wait_for_steps(router, "tried", unable=1)["troubles"][0]["reason"]
 
 
 def test_a_bundle_from_the_future_is_refused(net: Network, desk: Desk, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -303,11 +384,41 @@ def test_a_router_that_boots_alone_keeps_its_update(net: Network, desk: Desk, up
     assert not wait_for_steps(router, "u1", installed=1, unaware=1)["stopped"]
 
 
-@open_bug("an update that starts after a boot is not judged again")
 def test_an_update_that_leaves_a_router_alone_after_a_power_cut_yields(net: Network, desk: Desk) -> None:
     router, other = updated_beside_an_unaware_router(net, desk)
     for change in [f"{router.mesh[0]} down", f"{router.mesh[0]} name renamed0", "renamed0 up"]:
         router.run(f"ip link set {change}")
     wait_for("its loss", lambda: other.number("routers") == 1)
-    with supervised([router]), the_bug():
+    with supervised([router]):
         wait_for("its neighbour to hear it again", lambda: other.number("routers") == 2, 90)
+        assert "after a boot" in str(wait_for_steps(router, "u1", went_back=1, unaware=1)["troubles"])
+    assert router.ctl("captive", "02:00:00:00:99:01")["captive"]
+
+
+def test_an_update_that_loses_one_of_two_links_after_a_power_cut_yields(net: Network, desk: Desk) -> None:
+    _, router, _ = routers = net.line(3)
+    west, east = router.mesh
+    router.settings.update(operator_key=desk.key, mesh=[west, east, "renamed0"])
+    for each in routers:
+        each.start()
+    wait_for("them to meet", lambda: router.number("routers") == 3)
+    with supervised([router]):
+        router.run(CTL, "update", desk.sign("next", f'mesh = ["{west}", "{east}"]', trial_s=5))
+        wait_for_steps(router, "next", installed=1, unaware=2)
+    router.kill()
+    begin_another_boot(router)
+    for change in [f"{east} down", f"{east} name renamed0", "renamed0 up"]:
+        router.run(f"ip link set {change}")
+    wait_for("its loss", lambda: routers[2].number("routers") == 1)
+    with supervised([router]):
+        wait_for("the link to be used again", lambda: routers[2].number("routers") == 3, 75)
+
+
+def test_an_update_stays_if_what_ran_before_it_does_no_better(net: Network, desk: Desk) -> None:
+    router, _ = updated_beside_an_unaware_router(net, desk)
+    router.run(f"ip link delete {router.settings['access']}")
+    with supervised([router]):
+        wait_for_settings(router, 9)
+        assert not wait_for_steps(router, "u1", installed=1, unaware=1)["stopped"]
+        wait_for_settings(router, 1)
+    assert "update" not in str(router.ctl("status")["faults"])

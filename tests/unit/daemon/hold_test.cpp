@@ -5,7 +5,7 @@ namespace tidemesh::shell {
 namespace {
 
 namespace fs = std::filesystem;
-using Start = Hold::Start;
+using Start = Trial::Start;
 
 // The programs are scripts, whose last word is the release.
 class HoldTest : public FolderTest {
@@ -76,18 +76,34 @@ TEST_F(HoldTest, TheSwitchRunsWhatWasStagedAndStaysOnItIfSomethingElseIsInstalle
   EXPECT_EQ(start(), "unchecked unchecked");
 }
 
+TEST_F(HoldTest, ATrialThatTheDiskCouldNotEndIsEndedLater) {
+  install("unchecked");
+  ASSERT_TRUE(hold_.switch_over(state_));
+  const std::string obstacle = hold_.held_settings() + ".new";
+  fs::create_directory(obstacle);
+  HoldWatch watch(hold_, Time{});
+  watch.poll(Time{} + Hold::kTrial);
+  for (int round = 0; round < 10; ++round) EXPECT_TRUE(watch.look(Time{} + Hold::kTrial).on_trial);
+  fs::remove(obstacle);
+  for (const Time end = os::now() + 30s; watch.poll(os::now() + 1h).on_trial;
+       std::this_thread::sleep_for(10ms))
+    ASSERT_LT(os::now(), end);
+}
+
 TEST_F(HoldTest, FiveCrashesInARowEndTheTrialButStopsDoNot) {
   ASSERT_TRUE(hold_.switch_over(state_));
-  hold_.note_stop();
-  EXPECT_EQ(hold_.note_start(), Start::first);
-  for (int round = 0; round < 3; ++round) {
-    for (int crash = 0; crash < 4; ++crash) EXPECT_EQ(hold_.note_start(), Start::again);
-    hold_.note_stop();
-    EXPECT_EQ(hold_.note_start(), Start::usual);
+  bool cleaned = false;
+  const Trial trial = hold_.trial([&] { cleaned = true; });
+  trial.note_stop();
+  EXPECT_TRUE(trial.untried());
+  for (int round = 0; round < 4; ++round) {
+    trial.note_stop();
+    for (int crash = 0; crash < 5; ++crash) EXPECT_EQ(trial.start(), Start::counted);
+    EXPECT_FALSE(trial.untried() || cleaned);
   }
-  for (int crash = 0; crash < 4; ++crash) EXPECT_EQ(hold_.note_start(), Start::again);
-  EXPECT_EQ(hold_.note_start(), Start::after_crashes);
-  hold_.fall_back();
+  EXPECT_GT(alarm(0), 0) << "nothing would end a start that hangs";
+  EXPECT_EQ(trial.start(), Start::went_back);
+  EXPECT_TRUE(cleaned);
   EXPECT_EQ(start(), "old old");
   EXPECT_EQ(hold_.staged(), admin::Staged{});
 }

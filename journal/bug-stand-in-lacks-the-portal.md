@@ -1,0 +1,14 @@
+# A late disk or a fallback turned an update's portal off
+
+**Found by** the updates tester and a tester of the fixes (both models), on real daemons.
+
+**Cause.** An update's settings were only in `state_dir`, and went with its program. But they are of two kinds. A few tie the daemon to the machine, and may be why it fails. The rest say what phones get, which must be alike on every router.
+
+**Fix.** What stands in for an update keeps only its own keys of the first kind, and takes the rest from the update. It skips keys that it does not know. If it must refuse a value, it runs with no `access`, so that the next update still reaches it.
+The settings are also copied beside the configuration. That copy is a slot with no program, which is used while `state_dir` has no update, and has the same fallback.
+
+**Rejected by argument.** Serving no phones until the disk comes needs a mark outside that disk too, and makes lost flash a dead router. Learning the portal from neighbours fails in a blackout, where all have the same late disk.
+
+**Cost.** The systemd unit opens one more folder for writing, so this needs the package. A router that is wiped keeps the copy, and lists a fault until it has the update again. `nat` counts as the machine's, since it needs a module.
+
+**Tests.** `test_a_portal_that_an_update_turned_on_stays_on`, `test_a_router_that_cannot_obey_an_updates_settings_runs_but_serves_no_phones` and `test_a_router_with_a_new_disk_fetches_its_update_again`. All failed on 36c131dd.

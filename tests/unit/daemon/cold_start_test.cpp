@@ -1,0 +1,74 @@
+#include "upgrade/cold_start.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tidemesh::shell {
+namespace {
+
+using Turn = ColdStart::Turn;
+using Losses = ColdStart::Losses;
+
+const Losses kWell;
+const Losses kAlone{.all = {"alone"}, .alone = true};
+const Losses kNoUplink{.all = {"no uplink"}};
+
+struct Day {
+  Turn last{};
+  Duration on_earlier{};
+  int restarts = 0;
+};
+
+// `world` is told whether the earlier program runs, and the time since the boot.
+Day day_in(const std::function<Losses(bool, Duration)>& world) {
+  Day day;
+  ColdStart state;
+  for (Duration now{}, began{}; now < 24h && state.turn != Turn::passed; now += 1s) {
+    const Losses losses = world(state.earliers_turn(), now);
+    if (state.earliers_turn()) day.on_earlier += 1s;
+    if (const std::optional<Turn> next = state.next(losses, now - began, 1min)) {
+      state = {*next, losses.all};
+      began = now;
+      day.restarts += *next == Turn::passed ? 0 : 1;
+    }
+  }
+  day.last = state.turn;
+  return day;
+}
+
+TEST(ColdStart, ANeighbourThatBootsAFewMinutesLateCostsNoRestart) {
+  const Day day = day_in([](bool, Duration now) { return now < 9min ? kAlone : kWell; });
+  EXPECT_EQ(day.last, Turn::passed);
+  EXPECT_EQ(day.restarts, 0);
+}
+
+TEST(ColdStart, ASoundUpdateEndsUpInUseWheneverItsNeighbourComesAndGoes) {
+  for (Duration comes = 9min; comes < 16min; comes += 30s) {
+    for (Duration goes = comes; goes < comes + 5min; goes += 30s) {
+      const auto world = [&](bool, Duration now) {
+        return (now >= comes && now < goes) || now > 2h ? kWell : kAlone;
+      };
+      EXPECT_EQ(day_in(world).last, Turn::passed);
+    }
+  }
+}
+
+TEST(ColdStart, ALossThatBothHaveIsComparedOnce) {
+  const Day day = day_in([](bool, Duration) { return kNoUplink; });
+  EXPECT_EQ(day.last, Turn::passed);
+  EXPECT_EQ(day.restarts, 2);
+}
+
+TEST(ColdStart, OneLossIsNotTradedForAnother) {
+  EXPECT_EQ(day_in([](bool earlier, Duration) { return earlier ? kAlone : kNoUplink; }).last, Turn::passed);
+}
+
+TEST(ColdStart, AnUpdateThatLeavesItsRouterAloneYieldsHoweverLateTheNeighbourBoots) {
+  for (const Duration boots : {0h, 2h}) {
+    const Day day =
+        day_in([&](bool earlier, Duration now) { return earlier && now >= boots ? kWell : kAlone; });
+    EXPECT_GT(day.on_earlier, 23h - boots);
+  }
+}
+
+}  // namespace
+}  // namespace tidemesh::shell
