@@ -22,6 +22,13 @@
 | All, at a bridge with `br_netfilter` | `uplink_in` skipped all its work for a packet that must not be latched. | It skips only the latch. |
 | Those for a lamppost's own address | Only phones' were copied. | They are copied too. |
 
+**Two after a fault** came from the same tester.
+
+- All were lost while the exit's daemon restarted, since that border left the list. Keeping those out of reach was not enough: a new daemon first says that its IPv6 is down. A border that has carried IPv6 now stays on the list.
+- A call stayed one-way after a provider's outage of 130 s. The border's record of a flow outlived the kernel's, and each answer that the firewall dropped renewed it. Now an unjudged packet renews nothing, and is copied unless its flow has passed within 30 s.
+
+The tests are `test_answers_by_another_border_outlast_a_restart_of_the_exit` and `test_answers_that_a_firewall_drops_keep_no_flow_at_its_border`. The cost is copies for a border that no longer has the prefix.
+
 **What is left.** IPv6 that comes by a tunnel beside the uplink is not copied. A copy of 1,280 bytes does not fit a link of 1,280, and its sender may not be asked for less. The programs would have to split IPv6, which was not tried.
 
 **Tests.** `test_stray_answers.py`.

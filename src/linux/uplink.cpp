@@ -69,10 +69,13 @@ void Uplink::follow(const Interfaces& interfaces) {
 
 void Uplink::follow(const mesh::Borders& borders) {
   std::vector others = borders.all();
-  std::erase_if(others, [](const auto& each) {
-    return each.anchor.value_or(kSelf) == kSelf || each.upstream.v6 == Upstream::down;
+  // One that has carried IPv6 may still have flows, since it may only be restarting.
+  std::erase_if(others, [&](const auto& each) {
+    return each.anchor == kSelf ||
+           (each.upstream.v6 == Upstream::down && std::ranges::count(ipv6_borders_, each.exit) == 0);
   });
-  std::ranges::stable_sort(others, std::greater(), [](const auto& each) { return each.rank(false); });
+  std::ranges::stable_sort(others, std::greater(),
+                           [](const auto& each) { return std::pair(each.lost, each.rank(false)); });
   ipv6_borders_.clear();
   for (const auto& each : others) ipv6_borders_.push_back(each.exit);
   list_ipv6_borders();

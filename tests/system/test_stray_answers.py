@@ -6,10 +6,11 @@ from typing import Any, Iterator
 
 import pytest
 
-from rig import Network, Node, Transfer, wait_for
+from rig import Network, Node, Transfer, holds_for, wait_for
 from rig.border import POOL6, SERVER6, add_border
 from rig.open_bug import open_bug, the_bug
 from rig.providers import connect, seen_as
+from rig.waiting import repeating
 from test_beside_other_settings import ip
 from test_border import PUBLIC
 from test_border_firewall import online_phone
@@ -54,9 +55,16 @@ class TwoBorders:
             yield near, far, far.recvfrom(1)[1]
 
 
+def passes(size: int, sender: socket.socket, receiver: socket.socket, to: Any) -> bool:
+    sender.sendto(bytes(size), to)
+    while heard(receiver, 2):
+        if len(receiver.recv(size + 1)) == size:
+            return True
+    return False
+
+
 def wait_to_send(size: int, sender: socket.socket, receiver: socket.socket, to: Any) -> None:
-    wait_for(f"{size} bytes", lambda: sender.sendto(bytes(size), to) and heard(receiver, 1)
-             and len(receiver.recv(size + 1)) == size, 15)
+    wait_for(f"{size} bytes", lambda: passes(size, sender, receiver, to), 15)
 
 
 def test_ipv6_may_come_back_by_another_border(net: Network) -> None:
@@ -135,3 +143,31 @@ def test_a_packets_fragments_stay_together_at_the_narrowest_link(net: Network) -
         line.phone.roam(line.last)
         for size in [100, 1400]:
             wait_to_send(size, near, far, far.getsockname())
+
+
+def test_answers_by_another_border_outlast_a_restart_of_the_exit(net: Network) -> None:
+    line = TwoBorders(net)
+    with line.flow(line.phone) as (near, far, asker):
+        wait_to_send(1, far, near, asker)
+        line.answer_by_the_last(asker[0])
+        wait_to_send(2, far, near, asker)
+        arrived: list[bool] = []
+        with repeating(lambda: arrived.append(passes(3, far, near, asker)), 0.02):
+            line.first.stop()
+            holds_for("answers arrive", lambda: all(arrived), 2)
+            line.first.start()
+            net.settle(line.first, line.lamp, line.middle, line.last)
+        assert len(arrived) > 20 and all(arrived)
+
+
+@pytest.mark.long
+def test_answers_that_a_firewall_drops_keep_no_flow_at_its_border(net: Network) -> None:
+    line = TwoBorders(net, uplink_check="route")
+    with line.flow(line.phone) as (near, far, asker):
+        wait_to_send(1, far, near, asker)
+        line.first.nft("table inet lapsed { chain out { type filter hook forward priority 0;"
+                       " udp length > 0 drop; }; }")
+        line.last.nft("table inet seen { chain copies { type filter hook prerouting priority 0;"
+                      " udp length 10 counter; }; }")
+        wait_for("a copy", lambda: far.sendto(bytes(2), asker)
+                 and "packets 0" not in line.last.run("nft list table inet seen"), 45)

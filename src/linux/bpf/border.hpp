@@ -101,10 +101,13 @@ INLINE __u32 exit_of_network(const Packet& packet) {
 // is to be forwarded. Routers often have one address alike, such as 192.168.1.1.
 INLINE bool is_for_a_borders_host(__sk_buff* frame, const Packet& packet) {
   if (index_of(packet, packet.destination) != kOutside) return false;
-  // Its connection may have begun at another border.
-  if (is_border())
-    return frame->ifindex == tables.access && tables.steering.wraps != 0 && packet.protocol == IPPROTO_TCP &&
-           find_network(packet) != nullptr && suits_router(frame, packet);
+  if (is_border()) {
+    if (frame->ifindex != tables.access || tables.steering.wraps == 0) return false;
+    // Its flow may have another exit, and a peer behind this border's NAT.
+    if (packet.protocol == IPPROTO_UDP) return !packet.v6 && !suits_router(frame, packet);
+    // Its connection may have begun at another border.
+    return packet.protocol == IPPROTO_TCP && find_network(packet) != nullptr && suits_router(frame, packet);
+  }
   if (!is_for_portal_or_resolver(frame, packet)) return false;
   const Destination key{kDestinationBits, packet.v6, packet.destination};
   const PrefixRoute* route = lookup<PrefixRoute>(&prefixes, &key);  // a longer one may lead back here

@@ -73,14 +73,27 @@ VERIFIED_ONCE Passage let_flow_out(__u32 owner, __u32 fingerprint, Role role, __
   return let_out(*set, offer, FlowSet::beat_of(flow_clock()), leaving(fingerprint, role, origin));
 }
 
+// Null unless the flow is known.
+INLINE FlowSet::Entry* let_out_entry(__u32 owner, __u32 fingerprint, __u32 beat) {
+  FlowSet* set = find_page(&let_out_flows, owner);
+  FlowSet::Entry* entry = set != nullptr ? set->find(beat, fingerprint)
+                                         : among_few(owner, place_among_few(owner, fingerprint, false));
+  return entry != nullptr && entry->is(beat, fingerprint) ? entry : nullptr;
+}
+
+// So lately that connection tracking has it too.
+VERIFIED_ONCE bool has_passed_lately(__u32 owner, __u32 fingerprint) {
+  const __u32 beat = FlowSet::beat_of(flow_clock());
+  const FlowSet::Entry* entry = let_out_entry(owner, fingerprint, beat);
+  return entry != nullptr && entry->idle(beat) < FlowSet::kGuessLife;
+}
+
 // Gives whether the flow is known.
 VERIFIED_ONCE bool let_flow_in(__u32 owner, __u32 fingerprint, Role role) {
   if (role == Role::query) return false;
   const __u32 beat = FlowSet::beat_of(flow_clock());
-  FlowSet* set = find_page(&let_out_flows, owner);
-  FlowSet::Entry* entry = set != nullptr ? set->find(beat, fingerprint)
-                                         : among_few(owner, place_among_few(owner, fingerprint, false));
-  if (entry == nullptr || !entry->is(beat, fingerprint)) return false;
+  FlowSet::Entry* entry = let_out_entry(owner, fingerprint, beat);
+  if (entry == nullptr) return false;
   let_in(*entry, beat, role);
   return true;
 }

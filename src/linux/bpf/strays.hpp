@@ -42,9 +42,8 @@ INLINE bool may_stray(const Packet& packet) {
 INLINE bool is_stray(__sk_buff* frame, const Packet& packet) {
   return tables.ipv6_borders[0] != 0 && packet.v6 && !packet.wrapped && !packet.detoured() &&
          index_of(packet, packet.source) == kOutside && may_stray(packet) &&
-         (packet.fragment != 0 ||
-          !let_flow_in(owner_of(packet, packet.destination), fingerprint_of_answer(frame, packet),
-                       role_of_answer(frame, packet)));
+         (packet.fragment != 0 || role_of_answer(frame, packet) == Role::query ||
+          !has_passed_lately(owner_of(packet, packet.destination), fingerprint_of_answer(frame, packet)));
 }
 
 INLINE void copy_stray(__sk_buff* frame) {
