@@ -246,7 +246,7 @@ found later. Those that are still open are among the [known issues](../README.md
 
 - [An audit with NAT, bans and a portal](audit-with-nat.md)
 - [An admission was lost, or ended early, after a power cut](bug-admission-lost-after-a-power-cut.md)
-- [Admissions outgrew the room for their values (in part open)](bug-admissions-outgrow-their-room.md)
+- [Admissions outgrew the room for their values](bug-admissions-outgrow-their-room.md)
 - [Alerts called phones offline when only IPv6 was lost](bug-alerts-call-phones-offline.md)
 - [A border had no working route of its own](bug-borders-own-route.md)
 - [A border whose uplink is a bridge forwarded nothing](bug-bridged-uplink-stays-latched.md)

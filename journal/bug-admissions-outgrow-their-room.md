@@ -1,4 +1,4 @@
-# Admissions outgrew the room for their values (in part open)
+# Admissions outgrew the room for their values
 
 **Found by** a tester (a model), on real daemons, before any release. No fault is needed.
 
@@ -14,20 +14,23 @@
 
 **Tests.** `RoomForAdmissions.*`, each of which failed without its half of the fix.
 
-## Open: 0.5.0's room
+## 0.5.0's room
 
-`TheMostAdmissionsFitARouterOfTheLastRelease` is expected to fail. 750,000 records leave 3 bytes for each. These ways were rejected, by reading:
+750,000 records leave 3 bytes for each. These ways were rejected, by reading:
 
 - Writing the replaced order as differences saves about 5 bytes, and only moves the threshold.
 - 0.5.0 counts a signature as it does a value, and keeps only 8,192 records of unknown kinds.
 - What 0.5.0 skips, it neither relays nor puts in its checksums, so neighbours would pull from each other without end.
 
-**The design to build,** untried. Give each admission a plain form, with only what 0.5.0 reads: its version, its end, and how early it ends, which is left out if 0.
+- One file, with the rest in entries that 0.5.0 passes over, would pass the 32 MB that it reads at about 600,000 admissions.
 
-1. In the file, write plain forms, and put the rest in entries that 0.5.0 passes over, as the clocks are. That mends going back, and needs no change on the wire.
-2. To a neighbour of 0.5.0, send plain forms, and compare by a second set of checksums over them. A plain form that comes back must count as the held record, and not as a later order with no stamp. Routers beyond it then lack the giver, so `revoke` cannot undo the order there until the full record arrives.
-3. An admission of under a day ends before its record, and an ending does too, so their plain forms take 3 to 4 bytes. Test 750,000 of those against the real 0.5.0.
+**Fix.** [Plain forms](../docs/records.md#beside-050), with checksums and a file of their own. A digest has both checksums, which shows the form that its sender reads. A neighbour gets no record before its digest has come.
+I first used a feature bit, but one more byte in each Hello changed every seeded run. One downloader of `none-of-200-downloaders-starves` then starved, on its own seed and on 1 of 20 others. That was not traced.
 
-This release's own bound can still be met first, by arithmetic, if most of 750,000 records follow orders of two or more other eras. Each era takes up to 10 bytes.
+A plain form looks like an order of 0.5.0's, which used to beat all of its version. It now goes by 0.5.0's own rank, and yields to a full form with its version and end.
+A loser with no stamp is no longer kept as the replaced order, since a thief's own order would come back that way from any router of 0.5.0.
 
-This release's `expiring` file may reach 64 MB, and 0.5.0's limit is 32. What 0.5.0 does with a larger one has not been checked.
+**Cost.** A second checksum of each record, and a second sync for each `admit`. If a thief's neighbours all run 0.5.0, `revoke` cannot undo its orders, as in 0.5.0.
+An order that crossed the thief's by way of 0.5.0 is not put back.
+
+**Tests.** `PlainForms.*`, `TheMostAdmissionsFitARouterOfTheLastRelease`, and `tests/system/test_admissions_beside_last_release.py` with the real 0.5.0, mixed and going back. `TIDEMESH_ADMISSIONS=750000` runs that at the full count.

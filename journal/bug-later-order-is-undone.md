@@ -43,8 +43,33 @@ At first that let an ending from before a blackout beat a fresh admission at a r
 
 **Test.** `test_a_ban_that_was_lifted_across_a_split_stays_lifted_under_the_last_release`.
 
-## Open: across a router of 0.5.0
+## Across a router of 0.5.0
 
 A tester (a model) split a line whose middle router ran 0.5.0. Endings at one end beat admissions that were given 20 s later at the other. With either release alone, the admissions win.
 By reading, 0.5.0 passes on no clock, so the ends' eras cannot be compared. The first router's other orders then move `last_undated()`, and an ending wins.
-`test_a_later_admission_beats_an_ending_beyond_a_router_of_the_last_release` is expected to fail.
+
+**Fix.** Only [plain forms](bug-admissions-outgrow-their-room.md) cross 0.5.0 now. They are ranked by their seconds, which also set a clock that is behind.
+
+**Cost.** If a clock is set ahead during the split, its earlier admission now beats a later ending across 0.5.0, where the ending used to win.
+
+**Tests.** `test_a_later_admission_beats_an_ending_beyond_a_router_of_the_last_release`, `TheySetTheClockOfARouterThatHearsNoOther`.
+
+**Open.** An ending of 0.5.0's is the same bytes whenever it was given: the old record, a second longer. `AnEndingOfTheLastReleasesBeatsAnEarlierAdmissionThatItCrossed` is expected to fail.
+
+## A power cut that is itself the split
+
+A busy router saved others' admissions every ten minutes, or sooner if news stopped or their giver was out of reach. Neither helps if the power goes first.
+
+**Fix.** It saves every 5 s, and both exceptions have gone.
+
+**Cost.** 17,280 writes a day while admissions keep coming, or about 140 MB of flash. The copy of the lease table already takes up to 43,200.
+
+**Test.** `APowerCutThatIsItselfTheSplitLosesNoAdmission`.
+
+## Two blackouts with no wall clock
+
+An admission from between them ended early at the merge, since nothing could date it. Its giver now moves any admission of an unknown era by the whole jump, unless a time server stamped it.
+
+**Cost.** With no time server, an admission from before the district's last blackout also grows by any time for which its giver is off, and is then sent again.
+
+**Test.** `AnAdmissionWithNoWallClockOutlastsARestartAndAMerge`.

@@ -28,14 +28,20 @@
 
 **Open, by reading.** Only one other order is kept, so revoking the last two givers loses a third's admission. Two honest orders that cross each other and the thief's are ranked by their bare stamps, whatever their eras.
 
-## Open: the larger records overfill 0.5.0
+The larger records also [overfilled 0.5.0](bug-admissions-outgrow-their-room.md).
 
-**Found by** a tester (a model), on real daemons at 1ef892ad. 0.5.0 gives admissions' values 2,560 kB, and its own are empty. When that is full it refuses records, also from its disk.
+## A blackout soon after `revoke`
 
-| Admissions of 30 days | Result |
-|---|---|
-| 105,000, given at two routers | A router of 0.5.0, and the new one behind it, lacked all 100 later admissions. After going back, one router lacked 11,006, and 14,276 in a second run. It holds before 4c826854. |
-| 250,000, given at one | 218,591 were left after going back. |
-| 500,000, with no router of 0.5.0 | A second router could admit only 390,398 again, and every order after that was refused. It holds before 4c826854, and on 0.5.0. |
+**Found by** the desk tester (a model), on real daemons, before any release. The admissions that `revoke` had put back were lost, and after `enrol ID` a restart revived the thief's.
 
-The last is fixed. [The fix, and a design for the others](bug-admissions-outgrow-their-room.md), have their own file.
+**Cause.** The revocation was saved at once, and what it undid only minutes later. A start then refused the thief's records on its own disk, with the orders inside them.
+
+**Fix.** A file is loaded whole and then undone. Undoing each record as it is read was rejected: the result could beat an honest order of the next millisecond. A revocation also hurries the write.
+
+**Test.** `TheyAreUndoneOnADiskThatHadNoTimeToSaveThat`.
+
+## A jump of the clock left the replaced order behind
+
+**Found** by reading. After a blackout and a merge, `revoke` put back an admission that had ended early. A replaced order that is still running now moves with its record. It may have been given before the blackout, which then lengthens it.
+
+**Test.** `WhatARevocationPutsBackHasMovedWithTheClock`.

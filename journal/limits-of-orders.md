@@ -4,7 +4,6 @@ For each of these cases, here are two histories that give a router or `tidemeshc
 
 | Case | One history | The other | Test |
 |---|---|---|---|
-| An admission ends early | A fragment with no wall clock was off for two hours, admitted a phone for one, and was off for a moment. The admission runs. | It was off for a moment, admitted the phone, and was off for two hours. The admission is over. | `AnAdmissionWithNoWallClockOutlastsARestartAndAMerge` |
 | An old disk revives a ban | The ban was lifted. Runs have random ids, so no bounded memory holds the names of all that were, and this one is forgotten. | It was confirmed at a router that was alone, and is on no other disk. It must hold. | `NoOldDiskRevivesABanWhoseLiftingIsForgotten` |
 | An order from before a router's turn needs `enrol` there | The help desk gave it, and the router was then reloaded with the key. | A thief took the key out of the router's file, or put in an old one whose secret it has, gave the order, and put the key back. Only the operator's choice of that router tells them apart. | `test_enrol_gathers_an_order_from_before_another_routers_turn` |
 | `enrol` does not sign a bundle anew | The router shows a bundle that the operator's last key signed. | It is hostile, and shows one that a key of its own signed. The tool has only the new secret. A signature would run the thief's program on every router, which no `revoke` undoes. | `test_the_bundle_outlasts_a_change_of_the_operators_key` |
@@ -17,7 +16,6 @@ A second reader (a model) accepts four, which are now [stated limits](../docs/pr
 
 | Case | Why it is no limit |
 |---|---|
-| An admission ends early | The router cannot date it, but may err the other way. A blackout already lengthens admissions and leases, so keeping it is allowed in both histories. |
 | A bundle | The operator has had the last key. If the new secret's file named that key, the tool could check the bundle's signature. |
 | An outgoing key | A member can answer a challenge, and the thief cannot. A lost challenge may cost the member time, as any lost packet does. |
 | A second key | A new router need not join by that key, since the manual gives it the sent one. So other keys could be kept for members. |

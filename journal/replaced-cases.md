@@ -367,3 +367,10 @@ Another reader (a model), who wrote none of them, judged these.
 | `test_an_update_that_leaves_a_router_alone_after_a_power_cut_yields` is expected to fail (b33dcc43). | **Weaker,** since its fix was undone. It is a known issue again. | Read. It asks only that the neighbour hears the router in 90 s, and no longer for a fault. A fix should put that back. |
 | `OneClock.MakesADeadLeaseYieldOnceItIsSynchronisedAgain`, `RenewsNoDeadLeaseAsFirmInASmallFragment` and `ThatIsWrongAfterABootLosesNoLease`, for `DatesEveryDiskOnceItIsSynchronisedAgain` | **Narrower.** The dead lease must yield, and need not vanish, since [a wrong clock](bug-lease-outlives-a-blackout.md#one-wrong-clock-ended-every-lease) looks the same. | Not yet read |
 | The lab demands a renewal at a failed disk, and no longer counts that disk as a keeper after a restart. In `found-clone-discovers-in-vain` every disk fails. | Stricter on the answer. The lease is owed by the neighbours that [saved it](bug-failed-disk-renews-nothing.md). | Not yet read |
+
+## Saving admissions every 5 s
+
+| Change | Why |
+|---|---|
+| `ABusyDayWearsLittleAndLosesOnlyItsLastMinutes` became `ABusyDayCostsAWriteEveryFiveSecondsAndLosesOnlyTheLastFive`. It is stricter on loss, and **looser on wear:** 145 MB a day in place of 3, which now bounds only the plain file. | No router can pass both the old bound and `APowerCutThatIsItselfTheSplitLosesNoAdmission` all day. |
+| `ABusyRouterSavesWhatARouterOutOfReachGave` has gone. `test_a_side_keeps_a_busy_portals_admissions_through_a_power_cut` cuts the link and the power together, 10 s after the last admission. | A router no longer looks at who is in reach. |

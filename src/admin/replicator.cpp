@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "records/admissions.hpp"
+
 namespace tidemesh::admin {
 namespace {
 
@@ -34,7 +36,7 @@ class Load {
   bool add(Record record) {
     const size_t before = out_.size();
     record.own = false;
-    pack(out_, preceding_, record, form_);
+    pack(out_, preceding_, in_form(form_, std::move(record)), form_);
     if (out_.size() <= kRoomForRecords) return true;
     out_.truncate(before);
     return false;
@@ -59,11 +61,13 @@ void Replicator::on_neighbour_up(NeighbourId neighbour) {
 }
 
 void Replicator::send_digest(NeighbourId to, bool wants_yours) {
-  channels_.send(to, encode(Digest{clock(), records_.sum(), wants_yours, records_.stamp()}));
+  channels_.send(
+      to, encode(Digest{clock(), records_.sum(records::Form::plain), wants_yours || !peers_.at(to).form_known,
+                        records_.stamp(), records_.sum()}));
 }
 
 void Replicator::send_records(NeighbourId to, Bytes packed, Records::Cause cause, std::optional<Rush> way) {
-  channels_.send(to, encode(Records{clock(), packed, cause, way, records_.stamp(), true}));
+  channels_.send(to, encode(Records{clock(), packed, cause, way, records_.stamp()}));
 }
 
 void Replicator::compare_again(NeighbourId neighbour) {
@@ -78,9 +82,12 @@ void Replicator::on_message(NeighbourId from, const Digest& digest) {
   if (digest.wants_yours) peer.pull_heard.reset();
   peer.unlike_sum.reset();
   peer.owed_clock |= clock() - digest.clock > kWorthTelling || differ(records_.stamp(), digest.stamp);
-  if (digest.sum == records_.sum()) return;
-  const bool under_way = peer.pull_heard && digest.sum == peer.pulled_sum;
-  if (digest.sum != 0 && !under_way) peer.unlike_sum = digest.sum;
+  peer.form = digest.full_sum ? records::Form::full : records::Form::plain;
+  peer.form_known = true;
+  const uint32_t sum = digest.full_sum.value_or(digest.sum);
+  if (sum == records_.sum(peer.form)) return;
+  const bool under_way = peer.pull_heard && sum == peer.pulled_sum;
+  if (sum != 0 && !under_way) peer.unlike_sum = sum;
   if (digest.wants_yours) send_digest(from, false);
 }
 
@@ -88,12 +95,12 @@ void Replicator::on_message(NeighbourId from, const Pull& pull) {
   if (pull.first_slot + pull.sums.size() > RecordSet::kSlots) return context_.count("malformed_messages");
   hear_clocks(from, pull.clock, pull.stamp);
   Peer& peer = peers_.at(from);
-  peer.form = pull.reads_brief ? records::Form::brief : records::Form::common;
+  if (!peer.form_known) return;  // it will pull again, at the digest that is on its way
   size_t slot = pull.first_slot;
   for (const uint32_t sum : pull.sums) {
     // What comes later is owed anyway. Otherwise a router that is catching up would send back all that it
     // gets.
-    peer.pulled_slots[slot] = sum != records_.sum(slot) && records_.sum(slot) != 0;
+    peer.pulled_slots[slot] = sum != records_.sum(peer.form, slot) && records_.sum(peer.form, slot) != 0;
     ++slot;
   }
   peer.pulled_from = slot == RecordSet::kSlots ? std::optional(Name{}) : std::nullopt;
@@ -102,7 +109,6 @@ void Replicator::on_message(NeighbourId from, const Pull& pull) {
 void Replicator::on_message(NeighbourId from, const Records& message) {
   hear_clocks(from, message.clock, message.stamp);
   Peer& peer = peers_.at(from);
-  if (message.reads_brief) peer.form = records::Form::brief;
   source_ = &peer;
   source_was_pulled_ = message.cause != Records::Cause::news;
   const uint64_t refusals = records_.refusals();
@@ -163,8 +169,10 @@ void Replicator::rush(const Name& name, Rush way) {
   const std::optional<Anchor> anchor = mesh_.find(way.to);
   const std::optional<NeighbourId> next = anchor ? mesh_.next_hop(*anchor) : std::nullopt;
   const std::optional<Record> record = records_.find(name);
-  if (!next || !record || !peers_.contains(*next) || !channels_.has_room(*next, kMostQueued)) return;
-  Load load(records::Form::common);
+  if (!next || !record || !peers_.contains(*next) || !peers_.at(*next).form_known ||
+      !channels_.has_room(*next, kMostQueued))
+    return;
+  Load load(peers_.at(*next).form);
   load.add(*record);
   send_records(*next, load.packed(), Records::Cause::news, way);
 }
@@ -211,7 +219,7 @@ void Replicator::poll() {
 
 void Replicator::serve(NeighbourId neighbour, Peer& peer) {
   if (peer.owed_now || peer.owed_clock) send_owed(neighbour, peer);
-  if (peer.unlike_sum == records_.sum()) peer.unlike_sum.reset();
+  if (peer.unlike_sum == records_.sum(peer.form)) peer.unlike_sum.reset();
   if (peer.unlike_sum && !peer.pull_heard && !pulling()) pull(neighbour, peer);
   if (peer.owed_digest && !pulling()) {
     peer.owed_digest = false;
@@ -227,18 +235,19 @@ void Replicator::pull(NeighbourId neighbour, Peer& peer) {
   peer.pull_heard = context_.now;
   peer.learnt = 0;
   for (size_t first = 0; first < RecordSet::kSlots; first += kSumsInMessage) {
-    Pull message{.clock = clock(),
-                 .first_slot = static_cast<uint16_t>(first),
-                 .reads_brief = true,
-                 .stamp = records_.stamp()};
+    Pull message{.clock = clock(), .first_slot = static_cast<uint16_t>(first), .stamp = records_.stamp()};
     for (size_t slot = first; slot < first + kSumsInMessage; ++slot)
-      message.sums.push_back(records_.sum(slot));
+      message.sums.push_back(records_.sum(peer.form, slot));
     channels_.send(neighbour, encode(message));
   }
 }
 
 void Replicator::send_owed(NeighbourId neighbour, Peer& peer) {
   std::vector<Name> owed = std::exchange(peer.owed, {});
+  if (!peer.form_known) {
+    peer.owed_now = peer.owed_clock = false;
+    return send_digest(neighbour, true);
+  }
   std::ranges::sort(owed);
   Load load(peer.form);
   auto next = owed.begin();

@@ -29,10 +29,11 @@ class Replicator final : records::RecordSet::Watcher {
   struct Digest {
     static constexpr Topic kTopic = Topic::record_digest;
     Duration clock{};
-    uint32_t sum = 0;
+    uint32_t sum = 0;  // of the plain forms
     bool wants_yours = false;
     records::Stamp stamp;
-    auto fields() { return std::tie(clock, sum, wants_yours, stamp); }
+    std::optional<uint32_t> full_sum;  // 0.5.0 has none
+    auto fields() { return std::tie(clock, sum, wants_yours, stamp, full_sum); }
   };
   // The sums of some slots. The one with the last slot asks for the records of all that differ.
   struct Pull {
@@ -40,9 +41,8 @@ class Replicator final : records::RecordSet::Watcher {
     Duration clock{};
     uint16_t first_slot = 0;
     std::vector<uint32_t> sums;
-    bool reads_brief = false;
     records::Stamp stamp;
-    auto fields() { return std::tie(clock, first_slot, sums, reads_brief, stamp); }
+    auto fields() { return std::tie(clock, first_slot, sums, stamp); }
   };
   struct Records {
     static constexpr Topic kTopic = Topic::records;
@@ -52,8 +52,7 @@ class Replicator final : records::RecordSet::Watcher {
     Cause cause = Cause::news;
     std::optional<Rush> rush;
     records::Stamp stamp;
-    bool reads_brief = false;
-    auto fields() { return std::tie(clock, packed, cause, rush, stamp, reads_brief); }
+    auto fields() { return std::tie(clock, packed, cause, rush, stamp); }
   };
   struct Wanted {
     static constexpr Topic kTopic = Topic::record_wanted;
@@ -93,12 +92,13 @@ class Replicator final : records::RecordSet::Watcher {
 
  private:
   struct Peer {
+    records::Form form = records::Form::plain;  // of what it is sent, and of both ends' sums
+    bool form_known = false;                    // from its digest
     // What it is to get.
     std::vector<records::Name> owed;
     bool owed_now = false;
     bool owed_digest = false;
     bool owed_clock = false;
-    records::Form form = records::Form::common;
     std::bitset<records::RecordSet::kSlots> pulled_slots;
     std::optional<records::Name> pulled_from;  // while its pull is being answered
     // What this router is to get.

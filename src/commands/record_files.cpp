@@ -1,28 +1,33 @@
 #include "commands/record_files.hpp"
 
 #include "linux/io/state_files.hpp"
-#include "records/admissions.hpp"
 
 namespace tidemesh::shell {
 
-RecordFiles::RecordFiles(os::Disk& disk, const std::string& state_dir, records::RecordSet& records,
-                         const admin::Survey& survey)
+RecordFiles::RecordFiles(os::Disk& disk, const std::string& state_dir, records::RecordSet& records)
     : disk_(disk),
       lasting_path_(os::kNoticesFile.in(state_dir)),
-      expiring_path_(os::kExpiringFile.in(state_dir)),
       records_(records),
-      survey_(survey),
-      lasting_revision_(load_lasting(disk.read(lasting_path_, os::kNoticesFile.largest))),
-      expiring_(records, disk.read(expiring_path_, os::kExpiringFile.largest)) {}
+      lasting_revision_(load_lasting(disk.read(lasting_path_, os::kNoticesFile.largest))) {
+  // These are read last, since each revocation has all admissions looked through.
+  const Buffer full = disk.read(os::kAdmissionsFile.in(state_dir), os::kAdmissionsFile.largest);
+  const Buffer plain = disk.read(os::kExpiringFile.in(state_dir), os::kExpiringFile.largest);
+  for (const Bytes file : {Bytes(full), Bytes(plain)}) records::ExpiringFile::load_clocks(records, file);
+  expiring_.emplace_back(os::kAdmissionsFile.in(state_dir), records, full, records::Form::full);
+  expiring_.emplace_back(os::kExpiringFile.in(state_dir), records, plain, records::Form::plain);
+}
 
 void RecordFiles::poll() {
   poll_lasting();
-  poll_expiring();
+  take_found_expiring();
+  for (Expiring& each : expiring_) write(each);
 }
 
 void RecordFiles::save_all() {
-  if (expiring_write_) disk_.finish();
-  expiring_.hurry();
+  for (Expiring& each : expiring_) {
+    if (each.write) disk_.finish();
+    each.file.hurry();
+  }
 }
 
 uint64_t RecordFiles::load_lasting(Bytes file) {
@@ -43,30 +48,42 @@ os::Disk::Receipt RecordFiles::save_lasting() {
   return lasting_saved_;
 }
 
-void RecordFiles::poll_expiring() {
-  if (const std::optional<Buffer> found = disk_.found(expiring_path_)) {
-    expiring_write_ = nullptr;
-    expiring_.on_found(*found);
+void RecordFiles::take_found_expiring() {
+  std::vector<std::pair<Expiring*, Buffer>> all;
+  for (Expiring& each : expiring_) {
+    if (std::optional<Buffer> found = disk_.found(each.path)) all.emplace_back(&each, *std::move(found));
   }
-  if (expiring_write_) {
-    if (!expiring_write_()) return;
-    expiring_write_ = nullptr;
-    writes_done_ = writes_begun_;
+  for (const auto& [expiring, found] : all) records::ExpiringFile::load_clocks(records_, found);
+  for (const auto& [expiring, found] : all) {
+    expiring->write = nullptr;
+    expiring->file.on_found(found);
   }
-  expiring_.save_orphans([this](uint32_t giver) {
-    return giver != records::kUnknownGiver && !survey_.routed().contains(giver);
-  });
-  std::optional<records::ExpiringFile::Write> write = expiring_.next_write();
-  if (!write) return;
-  ++writes_begun_;
-  expiring_write_ = write->replaces ? disk_.save(expiring_path_, std::move(write->bytes))
-                                    : disk_.append(expiring_path_, std::move(write->bytes));
+}
+
+void RecordFiles::write(Expiring& expiring) {
+  if (expiring.write) {
+    if (!expiring.write()) return;
+    expiring.write = nullptr;
+    expiring.writes_done = expiring.writes_begun;
+  }
+  std::optional<records::ExpiringFile::Write> next = expiring.file.next_write();
+  if (!next) return;
+  ++expiring.writes_begun;
+  expiring.write = next->replaces ? disk_.save(expiring.path, std::move(next->bytes))
+                                  : disk_.append(expiring.path, std::move(next->bytes));
 }
 
 os::Disk::Receipt RecordFiles::save_expiring() {
-  const bool unwritten = expiring_.has_unwritten();
-  if (unwritten) expiring_.hurry();
-  return [this, write = writes_begun_ + (unwritten ? 1 : 0)] { return writes_done_ >= write; };
+  std::vector<std::pair<const Expiring*, uint64_t>> awaited;
+  for (Expiring& each : expiring_) {
+    const bool unwritten = each.file.has_unwritten();
+    if (unwritten) each.file.hurry();
+    awaited.emplace_back(&each, each.writes_begun + (unwritten ? 1 : 0));
+  }
+  return [awaited] {
+    return std::ranges::all_of(awaited,
+                               [](const auto& each) { return each.first->writes_done >= each.second; });
+  };
 }
 
 }  // namespace tidemesh::shell

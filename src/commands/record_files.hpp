@@ -1,16 +1,16 @@
 #pragma once
 
-#include "admin/survey.hpp"
+#include <list>
+
 #include "linux/io/disk.hpp"
 #include "records/expiring_file.hpp"
 
 namespace tidemesh::shell {
 
-// Keeps a router's records in its two files, and merges what those hold.
+// Keeps a router's records in its files, and merges what those hold.
 class RecordFiles {
  public:
-  RecordFiles(os::Disk& disk, const std::string& state_dir, records::RecordSet& records,
-              const admin::Survey& survey);
+  RecordFiles(os::Disk& disk, const std::string& state_dir, records::RecordSet& records);
 
   void poll();
   // Before a stop. It waits for the disk.
@@ -21,22 +21,29 @@ class RecordFiles {
   os::Disk& disk() const { return disk_; }
 
  private:
+  struct Expiring {
+    Expiring(std::string at, records::RecordSet& records, Bytes bytes, records::Form form)
+        : path(std::move(at)), file(records, bytes, form) {}
+
+    const std::string path;
+    records::ExpiringFile file;
+    os::Disk::Receipt write;  // the one under way
+    uint64_t writes_begun = 0;
+    uint64_t writes_done = 0;
+  };
+
   // Gives their revision.
   uint64_t load_lasting(Bytes file);
   void poll_lasting();
-  void poll_expiring();
+  void take_found_expiring();
+  void write(Expiring& expiring);
 
   os::Disk& disk_;
   const std::string lasting_path_;
-  const std::string expiring_path_;
   records::RecordSet& records_;
-  const admin::Survey& survey_;
   uint64_t lasting_revision_;
-  records::ExpiringFile expiring_;  // read last, since each revocation has all admissions looked through
   os::Disk::Receipt lasting_saved_ = [] { return true; };
-  os::Disk::Receipt expiring_write_;  // the one under way
-  uint64_t writes_begun_ = 0;
-  uint64_t writes_done_ = 0;
+  std::list<Expiring> expiring_;  // one for each form
 };
 
 }  // namespace tidemesh::shell

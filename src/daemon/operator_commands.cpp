@@ -44,7 +44,7 @@ OperatorCommands::OperatorCommands(const Config& config, const Hold& hold, Route
       id_(router.status().id),
       roster_(disk, config.state_dir, std::as_const(router).admin()),
       past_neighbours_(disk, os::kNeighboursFile.in(config.state_dir), admin().acquaintances),
-      record_files_(disk, config.state_dir, admin().records, admin().survey),
+      record_files_(disk, config.state_dir, admin().records),
       bans_(admin().records, std::move(enforce_ban)),
       admissions_(router, record_files_, config.garden.page,
                   [this](const std::string& what) { return address_in(what); }) {

@@ -58,7 +58,7 @@ Record AdmissionOrder::put_together() const {
     wire::put(out, followed);
   }
   whole.value.assign(out.bytes().begin(), out.bytes().end());
-  return whole;
+  return in_form(stamped() || giver != kUnknownGiver ? Form::full : Form::plain, whole);
 }
 
 Stamp AdmissionOrder::stamp() const {
@@ -69,6 +69,17 @@ Stamp AdmissionOrder::stamp() const {
 void AdmissionOrder::set_time(Duration time) {
   record.version = std::min<int64_t>(time / 1s, UINT32_MAX);
   millisecond = time / 1s > UINT32_MAX ? kUnstamped : time % 1s / 1ms;
+}
+
+bool AdmissionOrder::is_below(const AdmissionOrder& other) const {
+  // Of two with one stamp the shorter wins, and of two copies of one order the one whose end was moved.
+  const auto place = [](const AdmissionOrder& each) {
+    return std::tuple(each.record.version, each.millisecond, ~each.length, each.until, each.record.rank());
+  };
+  if (stamped() && other.stamped()) return place(*this) < place(other);
+  const bool two_forms_of_one =
+      stamped() != other.stamped() && record.version == other.record.version && until == other.until;
+  return two_forms_of_one ? other.stamped() : record.rank() < other.record.rank();
 }
 
 bool AdmissionOrder::surely_follows(const AdmissionOrder& lower) const {
@@ -107,6 +118,15 @@ void AdmissionOrder::replace(const AdmissionOrder& loser) {
   if (other.giver == giver || other <= replaced) return;
   replaced = other;
   if (undone) until = replaced.until;
+}
+
+// A loser with no stamp may be the plain form of this giver's own order, which must not outlast its
+// revocation. It is surely not if it has the version of a replaced one that had no stamp either.
+void AdmissionOrder::overrule(const AdmissionOrder& loser) {
+  if (!stamped()) return;
+  if (loser.stamped()) follow(loser);
+  const bool replaced_unstamped = replaced.version == 0 || replaced.turn > kUnstamped;
+  if (loser.stamped() || (replaced_unstamped && loser.record.version == replaced.version)) replace(loser);
 }
 
 }  // namespace tidemesh::records

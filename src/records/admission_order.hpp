@@ -6,8 +6,8 @@ namespace tidemesh::records {
 
 // An admission's record, taken apart so that it can be changed. Its version is the second of its stamp.
 struct AdmissionOrder {
-  // 0.5.0 writes no stamp, and keeps the version of the order that it replaces. So its order comes after all
-  // of that second.
+  // A plain form has no stamp. Nor has an order of 0.5.0's, which keeps the version of the one that it
+  // replaces.
   static constexpr uint32_t kUnstamped = 1000;
   static constexpr size_t kMostFollowed = 4;
 
@@ -34,16 +34,15 @@ struct AdmissionOrder {
   bool stamped() const { return millisecond < kUnstamped; }
   Stamp stamp() const;
   void set_time(Duration time);
-  // Of two with one stamp the shorter wins, and of two copies of one order the one whose end was moved.
-  auto place() const {
-    return stamped() ? std::tuple(record.version, millisecond, ~length, until)
-                     : std::tuple(record.version, kUnstamped, 0U, 0U);
-  }
-  // `lower` has the lower place. False if that may be only because their clocks differed.
+  // By their stamps as they stand, whatever their eras.
+  bool is_below(const AdmissionOrder& other) const;
+  // `lower` is below this one. False if that may be only because their clocks differed.
   bool surely_follows(const AdmissionOrder& lower) const;
   void follow(const AdmissionOrder& other);
   // Keeps what would hold of the loser if this order's giver were revoked.
   void replace(const AdmissionOrder& loser);
+  // Both of those, for a loser that comes to light later.
+  void overrule(const AdmissionOrder& loser);
 
   Record record;
   // 0 for an ending, which must hold even at a router whose clock is behind. The record may end later, since

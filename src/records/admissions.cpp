@@ -49,12 +49,21 @@ bool admit(RecordSet& records, Mac phone, Seconds length) {
   return records.merge(order.put_together());
 }
 
+Record in_form(Form form, Record record) {
+  if (form == Form::full || !record.is_admission()) return record;
+  const Buffer value(record.value.begin(), record.value.end());
+  Writer out;
+  if (const uint32_t early = Reader(value).varint(); early != 0) out.varint(early);
+  record.value.assign(out.bytes().begin(), out.bytes().end());
+  return record;
+}
+
 Record later_admission(const OrderClock& clock, const Record& held, const Record& heard) {
   if (held.rank() == heard.rank()) return held;
-  const auto order_of = [](const Record& each) { return std::tuple_cat(Order(each).place(), each.rank()); };
-  const bool held_is_lower = order_of(held) < order_of(heard);
-  const Order lower(held_is_lower ? held : heard);
-  Order higher(held_is_lower ? heard : held);
+  Order lower(held);
+  Order higher(heard);
+  const bool held_is_lower = lower.is_below(higher);
+  if (!held_is_lower) std::swap(lower, higher);
   if (!higher.surely_follows(lower)) {
     const std::optional<Duration> lower_at = clock.reading_at(lower.stamp());
     const std::optional<Duration> higher_at = clock.reading_at(higher.stamp());
@@ -66,8 +75,7 @@ Record later_admission(const OrderClock& clock, const Record& held, const Record
     if (!comparable && !given_since && lower.until == 0) return put_after(higher, lower, {});
   }
   const Order before = higher;
-  higher.follow(lower);
-  higher.replace(lower);
+  higher.overrule(lower);
   const bool as_it_is = higher.followed == before.followed && higher.replaced == before.replaced &&
                         higher.record.ends >= lower.record.ends &&
                         higher.record.rank() >= lower.record.rank();
@@ -77,10 +85,13 @@ Record later_admission(const OrderClock& clock, const Record& held, const Record
 std::optional<Record> redated_admission(const RecordSet& records, const Record& admission, const Jump& jump) {
   Order order(admission);
   Duration move = jump.length;
-  if (!admission.own) {
+  const std::optional<Duration> given_at = records.order_clock().reading_at(order.stamp());
+  // Nothing says whether it was given before the lost time or after, so its giver errs on the long side.
+  const bool undated = jump.with_stamp && !given_at && order.era != Stamp::kTrue && order.stamped() &&
+                       order.giver == records.context().id.hardware();
+  if (!admission.own && !undated) {
     // Its stamp shows how much of its length is left, by whichever clock its end was chosen.
-    const Duration age =
-        records.stamp().time - records.order_clock().reading_at(order.stamp()).value_or(order.stamp().time);
+    const Duration age = records.stamp().time - given_at.value_or(order.stamp().time);
     if (!jump.with_stamp || !order.stamped() || order.until == 0 || age < 0s) return std::nullopt;
     const Duration owed = records.clock() - age + Seconds(order.length) - Seconds(order.until);
     if (owed < move - OrderClock::kSlack) move = owed;
@@ -89,6 +100,8 @@ std::optional<Record> redated_admission(const RecordSet& records, const Record& 
   const auto seconds = static_cast<Second>(std::chrono::ceil<Seconds>(move).count());
   order.record.ends += seconds;
   if (order.until != 0) order.until += seconds;
+  // The same goes for the order that it replaced, if that was still running.
+  if (Seconds(order.replaced.until) > records.clock() - jump.length) order.replaced.until += seconds;
   return order.put_together();
 }
 

@@ -4,6 +4,7 @@
 
 #include "core/messages.hpp"
 #include "records/admissions.hpp"
+#include "records/members.hpp"
 #include "store/log.hpp"
 
 // The file is framed as the store's is. Each entry is a reading of the clock, and then packed records.
@@ -12,7 +13,9 @@ namespace {
 
 // After a quiet time, so many changes are each written at once.
 constexpr int kBurst = 32;
-// Routers differ in this, so in a large district some router has always just written.
+// A power cut may itself split the district, so each router needs all that it has had time to hear.
+constexpr Duration kGap = 5s;
+// The plain file is only for going back. Routers differ in its gap, so some router has always just written.
 constexpr Duration kShortestGap = 8min;
 constexpr Duration kLongestGap = 12min;
 // If every router loses power, admissions grow by the time since the last of them saved the clock.
@@ -20,12 +23,7 @@ constexpr Duration kClockSavedEvery = 15min;
 // One of this size wastes little of the flash, and would waste memory if it waited.
 constexpr size_t kLargeWrite = 64 << 10;
 constexpr size_t kMostFresh = 256;
-constexpr size_t kUsualRecordBytes = 24;
-// A split and a power cut can come at once. Writing when news stops costs a busy router nothing.
-constexpr Duration kLull = 30s;
-// What no disk in reach may have is written this often.
-constexpr Duration kOrphansSavedEvery = 5s;
-constexpr size_t kMostGivers = 256;
+constexpr size_t kUsualRecordBytes = 16;
 // After the reading, an entry may have this and then Clocks. To 0.5.0 it is a number too long, and so a
 // malformed record, which it passes over.
 constexpr std::array<uint8_t, 10> kClocksMark{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff};
@@ -66,11 +64,11 @@ std::optional<Clocks> clocks_in(Reader rest) {
 
 class Entries {
  public:
-  Entries(Writer& file, Duration clock) : file_(file) { entry_.u32(clock / 1s); }
+  Entries(Writer& file, Duration clock, Form form) : file_(file), form_(form) { entry_.u32(clock / 1s); }
 
   void add(const Record& record) {
     const size_t before = entry_.size();
-    pack(entry_, preceding_, record);
+    pack(entry_, preceding_, in_form(form_, record), form_);
     if (entry_.size() <= store::kMaxEntry) return;
     entry_.truncate(before);
     finish();
@@ -84,23 +82,29 @@ class Entries {
 
  private:
   Writer& file_;
+  const Form form_;
   Writer entry_;
   Preceding preceding_;
 };
 
 }  // namespace
 
-ExpiringFile::ExpiringFile(RecordSet& records, Bytes file)
+ExpiringFile::ExpiringFile(RecordSet& records, Bytes file, Form form)
     : Watcher(records),
       records_(records),
       context_(records.context()),
-      ration_(1.0s / Random(context_.id.value).between(kShortestGap, kLongestGap), kBurst),
+      form_(form),
+      ration_(
+          1.0s / (form == Form::full ? kGap : Random(context_.id.value).between(kShortestGap, kLongestGap)),
+          kBurst),
       written_(context_.now),
-      size_(file.size()) {
+      size_(file.size()),
+      replace_(file.empty() && records.expiring() > 0) {
   load(file);
 }
 
-void ExpiringFile::load_clocks(const std::vector<Bytes>& entries) {
+uint32_t ExpiringFile::load_clocks(RecordSet& records, Bytes file) {
+  const std::vector<Bytes> entries = store::read(file).entries;
   Seconds latest = 0s;
   Seconds saved_at = 0s;
   Clocks saved;
@@ -113,26 +117,32 @@ void ExpiringFile::load_clocks(const std::vector<Bytes>& entries) {
       saved_at = reading;
     }
   }
-  if (!saved.stamp.known()) return records_.hear_clock(latest);
+  if (!saved.stamp.known()) {
+    records.hear_clock(latest);
+    return Stamp::kInterrupted;
+  }
   // The machine's uptime runs on while its daemon restarts, so no time is lost.
-  const OutsideTime now = outside_time(context_);
+  const OutsideTime now = outside_time(records.context());
   const bool ran_on =
       now.boot != 0 && now.boot == saved.boot && now.uptime - saved.uptime >= latest - saved_at;
   const Duration passed = ran_on ? now.uptime - saved.uptime : latest - saved_at;
-  saved_era_ = ran_on ? saved.stamp.era : Stamp::kInterrupted;
-  records_.hear_clock(saved_at > 0s ? saved_at + passed : latest, {saved.stamp.time + passed, saved_era_});
+  const uint32_t era = ran_on ? saved.stamp.era : Stamp::kInterrupted;
+  records.hear_clock(saved_at > 0s ? saved_at + passed : latest, {saved.stamp.time + passed, era});
+  return era;
 }
 
 void ExpiringFile::load(Bytes file) {
+  if (form_ == Form::full) saved_era_ = load_clocks(records_, file);
   const std::vector<Bytes> entries = store::read(file).entries;
-  load_clocks(entries);
-  loading_ = true;
-  for (const Bytes entry : entries) {
-    if (entry.size() <= sizeof(Second) || clocks_in(Reader(entry.subspan(sizeof(Second))))) continue;
-    records_.merge(entry.subspan(sizeof(Second)));
-    has_records_ = true;
-  }
-  loading_ = false;
+  records_.undo_revoked_after([&] {
+    loading_ = true;
+    for (const Bytes entry : entries) {
+      if (entry.size() <= sizeof(Second) || clocks_in(Reader(entry.subspan(sizeof(Second))))) continue;
+      records_.merge(entry.subspan(sizeof(Second)));
+      has_records_ = true;
+    }
+    loading_ = false;
+  });
 }
 
 void ExpiringFile::on_found(Bytes file) {
@@ -141,11 +151,8 @@ void ExpiringFile::on_found(Bytes file) {
 }
 
 void ExpiringFile::on_record(const Record& record) {
-  if (!record.expires() || loading_) return;
-  lull_at_ = context_.now + kLull;
-  if (record.name.kind == Kind::admission && unsaved_givers_.size() < kMostGivers)
-    unsaved_givers_.insert(giver_of(record));
-  if (replace_) return;
+  if (record.name.kind == Kind::member && member_in(record).revoked) hurry();  // for what that undoes
+  if (!record.expires() || loading_ || replace_) return;
   fresh_.push_back(record);
   unsaved_.push_back(mix(record.name.subject));
   if (fresh_.size() == kMostFresh) pack_fresh();
@@ -155,12 +162,6 @@ void ExpiringFile::on_relied_on(const Name& name) {
   if (replace_ || std::ranges::count(unsaved_, static_cast<uint32_t>(mix(name.subject))) != 0) hurry();
 }
 
-void ExpiringFile::save_orphans(const std::function<bool(uint32_t)>& out_of_reach) {
-  if (unsaved_givers_.empty() || context_.now < look_for_orphans_at_) return;
-  look_for_orphans_at_ = context_.now + kOrphansSavedEvery;
-  if (unsaved_givers_.size() == kMostGivers || std::ranges::any_of(unsaved_givers_, out_of_reach)) hurry();
-}
-
 size_t ExpiringFile::needed_bytes() const {
   return records_.expiring() * std::max(kUsualRecordBytes, record_bytes_);
 }
@@ -168,16 +169,15 @@ size_t ExpiringFile::needed_bytes() const {
 // The file is replaced once half of it is outdated. That also bounds what waits for a disk that has failed.
 void ExpiringFile::pack_fresh() {
   std::ranges::sort(fresh_, {}, &Record::name);
-  Entries entries(unwritten_, records_.clock());
+  Entries entries(unwritten_, records_.clock(), form_);
   for (const Record& record : std::exchange(fresh_, {})) entries.add(record);
   entries.finish();
-  if (size_ + unwritten_.size() > std::min(2 * needed_bytes() + kNotWorthReplacing, kLargest))
+  if (size_ + unwritten_.size() > std::min(2 * needed_bytes() + kNotWorthReplacing, largest(form_)))
     replace_ = true;
 }
 
 bool ExpiringFile::may_write() const {
-  return hurried_ || context_.now >= lull_at_ || unwritten_.size() >= kLargeWrite ||
-         ration_.available(context_.now) >= 1;
+  return hurried_ || unwritten_.size() >= kLargeWrite || ration_.available(context_.now) >= 1;
 }
 
 std::optional<ExpiringFile::Write> ExpiringFile::next_write() {
@@ -185,16 +185,15 @@ std::optional<ExpiringFile::Write> ExpiringFile::next_write() {
   const Time now = context_.now;
   const size_t count = records_.expiring();
   const bool clock_due = now - written_ >= (std::exchange(hurried_, false) ? 1s : kClockSavedEvery);
-  const bool new_era = std::exchange(saved_era_, records_.stamp().era) != records_.stamp().era;
+  const bool new_era =
+      form_ == Form::full && std::exchange(saved_era_, records_.stamp().era) != records_.stamp().era;
   if (!has_unwritten() && !(has_records_ && clock_due) && !new_era) return std::nullopt;
   ration_.try_spend(now);
   written_ = now;
   has_records_ = count > 0;
-  write_clocks(unwritten_, records_);
+  if (form_ == Form::full) write_clocks(unwritten_, records_);
   pack_fresh();
   unsaved_ = std::vector<uint32_t>();
-  unsaved_givers_.clear();
-  lull_at_ = kNever;
   Write write{std::exchange(unwritten_, {}).take(),
               std::exchange(replace_, false) || size_ == 0 || count == 0};
   if (write.replaces) {
@@ -210,8 +209,8 @@ Buffer ExpiringFile::whole() const {
   Writer file;
   file.zeros(needed_bytes()).clear();  // or as it grew, it would be in memory twice
   store::write_header(file);
-  write_clocks(file, records_);
-  Entries entries(file, records_.clock());
+  if (form_ == Form::full) write_clocks(file, records_);
+  Entries entries(file, records_.clock(), form_);
   records_.scan({}, [&](const Record& record) {
     if (record.expires()) entries.add(record);
     return true;

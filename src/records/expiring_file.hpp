@@ -5,26 +5,28 @@
 
 namespace tidemesh::records {
 
-// Decides what is written to the file of the expiring records, and when. They are many and change all day,
+// Decides what is written to a file of the expiring records, and when. They are many and change all day,
 // so changes are appended, and writes are rationed to spare the flash.
 class ExpiringFile final : RecordSet::Watcher {
  public:
-  static constexpr size_t kLargest = 64 << 20;
+  // As much as a daemon reads. The plain file's limit is 0.5.0's.
+  static constexpr size_t largest(Form form) { return form == Form::full ? 64 << 20 : 32 << 20; }
 
   struct Write {
     Buffer bytes;
     bool replaces = false;  // or else they are appended
   };
 
-  // Merges what the file holds.
-  ExpiringFile(RecordSet& records, Bytes file);
+  // Merges what the file holds, but not a plain one's clock.
+  ExpiringFile(RecordSet& records, Bytes file, Form form = Form::full);
+  // Both files' clocks must be heard before any record, or one's lead would be taken for a power
+  // cut. Gives the era that is resumed.
+  static uint32_t load_clocks(RecordSet& records, Bytes file);
 
   // Merges a file that has taken its place, or a backup's.
   void on_found(Bytes file);
   // The next write is not to wait, as before a stop or a confirmation.
   void hurry() { hurried_ = true; }
-  // An admission's giver has it on its disk. This hurries, now and then, if one is out of reach.
-  void save_orphans(const std::function<bool(uint32_t giver)>& out_of_reach);
   // The last one must have succeeded, or have been ended by on_found().
   std::optional<Write> next_write();
   bool has_unwritten() const { return replace_ || !fresh_.empty() || !unwritten_.empty(); }
@@ -35,23 +37,20 @@ class ExpiringFile final : RecordSet::Watcher {
   void on_record(const Record& record) override;
   void on_relied_on(const Name& name) override;
   void load(Bytes file);
-  void load_clocks(const std::vector<Bytes>& entries);
   bool may_write() const;
   size_t needed_bytes() const;
   void pack_fresh();
 
   RecordSet& records_;
   const Context& context_;
+  const Form form_;
   TokenBucket ration_;
   Time written_;               // when the clock last was
   std::vector<Record> fresh_;  // gathered, since they pack better in order
   Writer unwritten_;
-  std::vector<uint32_t> unsaved_;  // hashes of the subjects in those two
-  size_t size_;                    // of the file
-  size_t record_bytes_ = 0;        // on average, when it was last replaced
-  std::set<uint32_t> unsaved_givers_;
-  Time look_for_orphans_at_ = Time::min();
-  Time lull_at_ = kNever;
+  std::vector<uint32_t> unsaved_;             // hashes of the subjects in those two
+  size_t size_;                               // of the file
+  size_t record_bytes_ = 0;                   // on average, when it was last replaced
   uint32_t saved_era_ = Stamp::kInterrupted;  // that a daemon would resume, in this boot
   bool has_records_ = false;
   bool loading_ = false;

@@ -18,10 +18,7 @@ struct Preceding {
   std::string value;
 };
 
-// `brief` halves a stamped admission, but 0.5.0 cannot read it.
-enum class Form : uint8_t { common, brief };
-
-void pack(Writer& out, Preceding& preceding, const Record& record, Form form = Form::common);
+void pack(Writer& out, Preceding& preceding, const Record& record, Form form = Form::plain);
 
 class Unpacker {
  public:

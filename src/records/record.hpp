@@ -41,6 +41,10 @@ inline constexpr Duration kLastReading = Seconds(0xf000'0000);
 inline constexpr size_t kLongestValue = 144;
 inline constexpr size_t kLongestSignature = 64;
 
+// `plain` is for 0.5.0, which has no room for admissions' stamps and givers, and cannot read the packing that
+// halves them.
+enum class Form : uint8_t { plain, full };
+
 struct Record {
   Name name;
   uint32_t version = 0;
@@ -54,6 +58,7 @@ struct Record {
   bool expires() const { return ends != 0; }
   // It is kept only so that an old disk cannot bring back what it replaced.
   bool withdrawn() const { return !expires() && value.empty(); }
+  bool is_admission() const { return name.kind == Kind::admission && expires(); }
   Name first_name() const { return {name.kind, name.subject, void_from.value_or(name.number)}; }
   // Of two with one name, every release keeps the higher.
   auto rank() const { return std::tie(version, ends, value, signature); }

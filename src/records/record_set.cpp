@@ -55,8 +55,6 @@ bool covers_as_signed(const Record& wide, const Record& narrow) {
          narrow.name <= wide.name && (wide.name != narrow.name || wide.void_from != narrow.void_from);
 }
 
-bool is_admission(const Record& record) { return record.name.kind == Kind::admission && record.expires(); }
-
 // A CRC is linear, so the changes of two records could cancel if it were not mixed.
 uint32_t fingerprint(Record record) {
   record.own = false;
@@ -163,11 +161,12 @@ bool RecordSet::merge(Bytes packed) {
 bool RecordSet::take(Record record) {
   const std::optional<Record> old = find(record.name);
   // Its holder undoes it on hearing of the revocation, unless the giver has been enrolled again.
-  if (is_admission(record) && !revoked_.empty() && revoked_.contains(giver_of(record))) {
+  if (record.is_admission() && !revoked_.empty() && revoked_.contains(giver_of(record))) {
     ++refusals_;
     return false;
   }
-  if (old && is_admission(record) && is_admission(*old)) record = later_admission(order_clock_, *old, record);
+  if (old && record.is_admission() && old->is_admission())
+    record = later_admission(order_clock_, *old, record);
   if (!beats(record, old)) return false;
   const Share share = share_of(record);
   Amount others = used_[share];
@@ -227,7 +226,11 @@ bool RecordSet::keep(Record record, bool replaces) {
   }
   // Or any router could use up the versions of the operator's orders.
   if (needs_signature(record)) highest_version_ = std::max(highest_version_, record.version);
-  if (is_admission(record)) order_clock_.on_order(AdmissionOrder(record).stamp());
+  if (record.is_admission()) {
+    const AdmissionOrder order(record);
+    order.stamped() ? order_clock_.on_order(order.stamp())
+                    : order_clock_.on_plain_order(Seconds(record.version));
+  }
   records_.put(record);
   account(record, 1);
   for (Watcher* watcher : watchers_) watcher->on_record(record);
@@ -241,13 +244,24 @@ void RecordSet::on_member(const Record& member) {
   if (!member_in(member).revoked || router == context_.id.hardware() || router == kUnknownGiver) {
     revoked_.erase(router);
   } else if (revoked_.insert(router).second) {
-    amend_admissions([this](const Record& each) { return undone_admission(each, revoked_); });
+    undo_revoked();
   }
+}
+
+void RecordSet::undo_revoked_after(const std::function<void()>& load) {
+  std::set<uint32_t> revoked = std::exchange(revoked_, {});
+  load();
+  revoked_.merge(revoked);
+  if (!revoked_.empty()) undo_revoked();
+}
+
+void RecordSet::undo_revoked() {
+  amend_admissions([this](const Record& each) { return undone_admission(each, revoked_); });
 }
 
 void RecordSet::amend_admissions(const std::function<std::optional<Record>(const Record&)>& amended) {
   records_.revise(UINT32_MAX, [&](Record& record) {
-    const std::optional<Record> next = is_admission(record) ? amended(record) : std::nullopt;
+    const std::optional<Record> next = record.is_admission() ? amended(record) : std::nullopt;
     if (!next || next->ends < record.ends) return true;
     account(record, -1);
     record = *next;
@@ -268,15 +282,18 @@ void RecordSet::account(const Record& record, int sign) {
   used.bytes += sign * bytes_of(record);
   if (record.expires()) {
     expiring_ += sign;
-    if (is_admission(record) && is_long_kept(record)) long_kept_ += sign;
+    if (record.is_admission() && is_long_kept(record)) long_kept_ += sign;
   } else {
     lasting_counts_[record.name.kind] += sign;
     ++lasting_revision_;
   }
-  const uint32_t change = sign * fingerprint(record);
-  sums_.resize(kSlots);
-  sums_[slot_of(record)] += change;
-  sum_ += change;
+  for (const Form form : {Form::plain, Form::full}) {
+    const uint32_t change = sign * fingerprint(in_form(form, record));
+    Sums& sums = sums_[static_cast<size_t>(form)];
+    sums.slots.resize(kSlots);
+    sums.slots[slot_of(record)] += change;
+    sums.all += change;
+  }
 }
 
 std::optional<Record> RecordSet::find(const Name& name) const {

@@ -78,6 +78,9 @@ class RecordSet {
   bool is_news(const Record& record) const;
   // Hears each. False if the bytes are malformed; the records before the fault are taken.
   bool merge(Bytes packed);
+  // A disk may be from before a revocation. So `load` may merge a revoked router's orders, which are then
+  // undone.
+  void undo_revoked_after(const std::function<void()>& load);
   // Rises with each record that is turned away, for its giver, or for want of a signature or of room.
   uint64_t refusals() const { return refusals_; }
   // This router's own phones need that record, so it must outlast a power cut.
@@ -100,15 +103,24 @@ class RecordSet {
   // Admissions whose records outlast them by over a day.
   size_t long_kept() const { return long_kept_; }
   // Checksums, which are 0 for no records.
-  uint32_t sum() const { return sum_; }
-  uint32_t sum(size_t slot) const { return sums_.empty() ? 0 : sums_[slot]; }
+  uint32_t sum(Form form = Form::full) const { return sums_[static_cast<size_t>(form)].all; }
+  uint32_t sum(Form form, size_t slot) const {
+    const std::vector<uint32_t>& slots = sums_[static_cast<size_t>(form)].slots;
+    return slots.empty() ? 0 : slots[slot];
+  }
 
  private:
+  struct Sums {
+    uint32_t all = 0;
+    std::vector<uint32_t> slots;
+  };
+
   bool beats(const Record& record, const std::optional<Record>& old) const;
   bool take(Record record);
   bool take_span(Record span);
   bool keep(Record record, bool replaces);
   void on_member(const Record& member);
+  void undo_revoked();
   void amend_admissions(const std::function<std::optional<Record>(const Record&)>& amended);
   void remove(const Record& record);
   void account(const Record& record, int sign);
@@ -125,8 +137,7 @@ class RecordSet {
   size_t long_kept_ = 0;
   std::set<uint32_t> revoked_;  // of the members
   std::map<Kind, size_t> lasting_counts_;
-  uint32_t sum_ = 0;
-  std::vector<uint32_t> sums_;
+  std::array<Sums, 2> sums_;  // by form
   uint32_t names_given_ = 0;
   uint32_t highest_version_ = 0;
   uint64_t lasting_revision_ = 0;

@@ -6,10 +6,10 @@ from pathlib import Path
 import pytest
 
 from rig import BUILD, Network, Router, holds_for, wait_for
-from rig.border import add_border, add_internet, wait_for_state
 from rig.updating import begin_another_boot
 from test_changes_of_key import accept, revoke
-from test_stolen_router import NUISANCE, VICTIM, Operator, bans
+from test_stolen_router import (NUISANCE, VICTIM, Operator, bans, district_with_a_wired_lamppost,
+                                steal_and_make_a_border)
 
 OLD_CTL = BUILD / "release-0.5.0/tidemeshctl"
 needs_last_release = pytest.mark.skipif(not OLD_CTL.exists(), reason="tests/last-release has not built it")
@@ -77,12 +77,7 @@ def test_a_ban_that_was_lifted_across_a_split_stays_lifted_under_the_last_releas
 def test_with_the_readmes_set_up_a_lamppost_can_neither_ban_nor_become_a_border(net: Network) -> None:
     readme = (Path(__file__).parents[2] / "README.md").read_text()
     steps = readme.split("## Running a router")[1].split("\n## ")[0]
-    server = add_internet(net)
-    border, thief = add_border(net, server), add_border(net, server, "thief", 3)
-    post = net.router("post")
-    net.link(border, post)
-    net.link(post, thief)
-    thief.settings["uplink"] = None
+    border, post, thief = district_with_a_wired_lamppost(net)
     operator = Operator(border)
     for router in [border, post, thief]:
         router.settings.update(operator.setting if "\noperator_key = " in steps else {})
@@ -90,10 +85,7 @@ def test_with_the_readmes_set_up_a_lamppost_can_neither_ban_nor_become_a_border(
     if "operator.secret enrol\n" in steps:
         operator.enrol(3)
 
-    thief.stop()
-    thief.start(operator_key=None, uplink="wan0", uplink_preference=255)
-    net.settle(border, post, thief)
-    wait_for_state(thief)
+    steal_and_make_a_border(net, thief, border, post)
     thief.ctl("ban", VICTIM)
     wait_for("the ban to come", lambda: bool(bans(post)) or post.number("records.unsigned") > 0)
     assert not bans(post)
@@ -121,10 +113,8 @@ def test_a_side_keeps_a_busy_portals_admissions_through_a_power_cut(net: Network
     for phone in phones:
         portal.ctl("admit", phone)
         wait_for("the admission", lambda: phone in admitted(side))
-    file = side.folder / "state/expiring"
-    before = file.read_bytes()
+    holds_for("the time in which it must save them", lambda: admitted(side) == phones, 10)
     net.links[0].cut()
-    wait_for("a write", lambda: file.read_bytes() != before, 60)
     side.kill()
     begin_another_boot(side)
     side.start()

@@ -1,14 +1,9 @@
 """Known issues of bans, admissions and revocations. Each test states what should happen."""
 
-import time
-
-import pytest
-
-from rig import KEY, Network, Router, holds_for, wait_for
+from rig import KEY, Network, holds_for
 from rig.open_bug import open_bug, the_bug
 from rig.updating import CTL
 from test_changes_of_key import accept, revoke
-from test_exits_beside_last_release import OLD
 from test_guards_fail_closed import district
 from test_stolen_router import VICTIM, Operator, bans
 
@@ -38,31 +33,3 @@ def test_a_thief_with_a_new_id_cannot_use_a_second_key_that_only_it_had(net: Net
     thief.start()
     with the_bug():
         holds_for("the thief's solitude", lambda: late.number("routers") <= 2, 40)
-
-
-@pytest.mark.long
-@pytest.mark.skipif(not OLD.exists(), reason="tests/last-release has not built it")
-@open_bug("0.5.0 passes on no clock, so the two orders' stamps cannot be compared")
-def test_a_later_admission_beats_an_ending_beyond_a_router_of_the_last_release(net: Network) -> None:
-    def admitted(router: Router) -> set[str]:
-        return {row["phone"] for row in router.ctl("admissions")}
-
-    west, old, east = routers = net.line(3)
-    old.program = [OLD]
-    net.start(*routers)
-    phones = [f"02:00:00:00:00:{each:02x}" for each in range(1, 42)]
-    crossed = set(phones[1::2])
-    for phone in crossed:
-        west.ctl("admit", phone)
-    wait_for("the admissions", lambda: admitted(east) == crossed)
-    net.links[0].cut()
-    wait_for("the split", lambda: west.number("routers") == 1)
-    for phone in phones:
-        west.ctl("unadmit" if phone in crossed else "admit", phone)
-    time.sleep(20)  # by which the admissions are later
-    for phone in crossed:
-        east.ctl("admit", phone)
-    net.links[0].mend()
-    wait_for("the merge", lambda: admitted(east) >= set(phones) - crossed)
-    with the_bug():
-        wait_for("the later orders to win", lambda: all(admitted(each) == set(phones) for each in routers), 15)

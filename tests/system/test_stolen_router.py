@@ -125,13 +125,25 @@ def test_revoke_shuts_out_one_router_of_twelve_while_one_is_off_and_three_are_sp
     holds_for("the thief's solitude", lambda: not any(each["up"] for each in thief.ctl("neighbours")), 2)
 
 
-def test_a_thief_can_neither_ban_nor_unban_nor_become_a_border(net: Network) -> None:
+def district_with_a_wired_lamppost(net: Network) -> tuple[Router, Router, Router]:
     server = add_internet(net)
     border, thief = add_border(net, server), add_border(net, server, "thief", 3)
     post = net.router("post")
     net.link(border, post)
     net.link(post, thief)
     thief.settings["uplink"] = None
+    return border, post, thief
+
+
+def steal_and_make_a_border(net: Network, thief: Router, *others: Router) -> None:
+    thief.stop()
+    thief.start(operator_key=None, uplink="wan0", uplink_preference=255)
+    net.settle(*others, thief)
+    wait_for_state(thief)
+
+
+def test_a_thief_can_neither_ban_nor_unban_nor_become_a_border(net: Network) -> None:
+    border, post, thief = district_with_a_wired_lamppost(net)
     operator = Operator(border)
     operator.start_and_enrol(net, border, post, thief)
     operator.signs("ban", NUISANCE, "sent spam")
@@ -139,10 +151,7 @@ def test_a_thief_can_neither_ban_nor_unban_nor_become_a_border(net: Network) -> 
     assert "add --operator-key" in refusal(thief, "ban", VICTIM)
     assert "not the secret of" in Operator(thief).refusal("unban", NUISANCE)
 
-    thief.stop()
-    thief.start(operator_key=None, uplink="wan0", uplink_preference=255)
-    net.settle(border, post, thief)
-    wait_for_state(thief)
+    steal_and_make_a_border(net, thief, border, post)
     thief.ctl("ban", VICTIM)
     thief.ctl("unban", NUISANCE)
     wait_for("two refusals", lambda: post.number("records.unsigned") >= 2)

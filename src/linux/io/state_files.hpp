@@ -24,7 +24,10 @@ struct StateFile {
 
 inline constexpr StateFile kIdentityFile{"identity", 1 << 20, StateFile::Format::identity};
 inline constexpr StateFile kLeasesFile{"leases", 64 << 20, StateFile::Format::log};
-inline constexpr StateFile kExpiringFile{"expiring", records::ExpiringFile::kLargest, StateFile::Format::log};
+inline constexpr StateFile kAdmissionsFile{"admissions", records::ExpiringFile::largest(records::Form::full),
+                                           StateFile::Format::log};
+inline constexpr StateFile kExpiringFile{"expiring", records::ExpiringFile::largest(records::Form::plain),
+                                         StateFile::Format::log};
 inline constexpr StateFile kNoticesFile{"notices", records::kLargestNoticesFile, StateFile::Format::notices};
 inline constexpr StateFile kRoutersFile{"routers", 4 << 20, StateFile::Format::routers};
 inline constexpr StateFile kNeighboursFile{"neighbours", kRoutersFile.largest, kRoutersFile.format};
@@ -34,8 +37,8 @@ inline constexpr StateFile kKeysFile{"keys", 4096};
 inline constexpr StateFile kRadiosFile{"radios", 1 << 20};
 inline constexpr StateFile kSeqnosFile{"seqnos", 4096};
 
-inline constexpr std::array kStateFiles{kIdentityFile, kLeasesFile,     kExpiringFile,  kNoticesFile,
-                                        kRoutersFile,  kNeighboursFile, kForgottenFile, kKeysFile,
-                                        kRadiosFile,   kSeqnosFile};
+inline constexpr std::array kStateFiles{kIdentityFile, kLeasesFile,  kAdmissionsFile, kExpiringFile,
+                                        kNoticesFile,  kRoutersFile, kNeighboursFile, kForgottenFile,
+                                        kKeysFile,     kRadiosFile,  kSeqnosFile};
 
 }  // namespace tidemesh::os

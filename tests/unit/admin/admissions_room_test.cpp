@@ -1,5 +1,5 @@
 // The bound on admissions' bytes must not be met before the one on their number.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "records/admissions.hpp"
 #include "support/lone_set.hpp"
@@ -7,21 +7,22 @@
 namespace tidemesh::test {
 namespace {
 
-// What the most admissions take if each is given for 30 days by those routers in turn, with no time server.
-size_t bytes_when_full(std::initializer_list<uint32_t> givers) {
+// What the most admissions take if each is given by two routers in turn, with no time server.
+size_t bytes_when_full(records::Form form, Seconds length) {
   LoneSet holder;
-  for (const uint32_t id : givers) {
+  for (const uint32_t id : {0xff'fff0, 0xff'fff1}) {
     LoneSet giver(RouterId::first_of(id).value);
     giver.hear(holder);
     giver.set.consult_wall_clock(Seconds(1'800'000'000), false);
-    EXPECT_TRUE(admit(giver.set, visitor(1), 30 * 24h));
+    EXPECT_TRUE(admit(giver.set, visitor(1), length));
     holder.hear(giver);
   }
-  return holder.set.find(records::admission_of(visitor(1))).value().value.size() * records::kMostAdmissions;
+  return in_form(form, holder.set.find(records::admission_of(visitor(1))).value()).value.size() *
+         records::kMostAdmissions;
 }
 
 TEST(RoomForAdmissions, EveryPhoneCanBeAdmittedAgainAtAnotherRouter) {
-  EXPECT_LE(bytes_when_full({0xff'fff0, 0xff'fff1}),
+  EXPECT_LE(bytes_when_full(records::Form::full, 30 * 24h),
             records::RecordSet::kMost[records::RecordSet::admissions].bytes);
 }
 
@@ -40,14 +41,14 @@ TEST(RoomForAdmissions, TheFileOfAFullRouterStaysSmallEnoughToBeRead) {
                                   .ends = 1000,
                                   .value = value}));
     if (const auto write = file.next_write()) size = (write->replaces ? 0 : size) + write->bytes.size();
-    ASSERT_LE(size, records::ExpiringFile::kLargest);
+    ASSERT_LE(size, records::ExpiringFile::largest(records::Form::full));
   }
 }
 
-TEST(OrdersExpectedToFail, TheMostAdmissionsFitARouterOfTheLastRelease) {
+TEST(RoomForAdmissions, TheMostAdmissionsFitARouterOfTheLastRelease) {
   constexpr size_t kRoomThere = 2560 << 10;  // in 0.5.0
-  const size_t needed = bytes_when_full({0xff'fff0});
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(needed, kRoomThere), "needed");
+  for (const Seconds length : {1h, 24h, 30 * 24h})
+    EXPECT_LE(bytes_when_full(records::Form::plain, length), kRoomThere);
 }
 
 }  // namespace

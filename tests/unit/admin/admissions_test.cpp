@@ -225,6 +225,9 @@ TEST_F(Admissions, RoutersAgreeAfterRandomCutsAndRestarts) {
   }
 }
 
+// The rest of a page, and one for the file system's own books.
+constexpr size_t kWornBySync = 8192;
+
 // A router that writes whatever it is told to.
 struct ExpiringRecordsOnDisk : testing::Test {
   void run(Duration time) {
@@ -232,8 +235,7 @@ struct ExpiringRecordsOnDisk : testing::Test {
     const std::optional<ExpiringFile::Write> write = file.next_write();
     if (!write) return;
     carry_out(*write, disk);
-    // Each sync also costs the rest of a page, and one for the file system's own books.
-    worn += write->bytes.size() + 8192;
+    worn += write->bytes.size() + kWornBySync;
   }
   Duration left_after_power_cut(uint64_t number) const {
     LoneSet restarted;
@@ -294,15 +296,19 @@ TEST_F(ExpiringRecordsOnDisk, ATornWriteCostsOnlyItself) {
   EXPECT_THAT(left_after_power_cut(3), about(1h));
 }
 
-TEST_F(ExpiringRecordsOnDisk, ABusyDayWearsLittleAndLosesOnlyItsLastMinutes) {
+TEST_F(ExpiringRecordsOnDisk, ABusyDayCostsAWriteEveryFiveSecondsAndLosesOnlyTheLastFive) {
   constexpr uint32_t kVisitors = 50'000;
+  ExpiringFile plain(router.set, {}, records::Form::plain);
+  size_t worn_by_plain = 0;
   for (uint32_t i = 0; i < 3 * kVisitors; ++i) {
     admit(router.set, visitor(i), 24h);
     run(Duration(24h) / kVisitors);
+    if (const auto write = plain.next_write()) worn_by_plain += write->bytes.size() + kWornBySync;
   }
-  EXPECT_LT(worn / 3, 3'000'000U);
+  EXPECT_LT(worn_by_plain / 3, 3'000'000U);
+  EXPECT_LT(worn / 3, 3'000'000U + size_t{24h / 5s} * kWornBySync);
   EXPECT_LT(disk.size(), 50 * kVisitors);
-  EXPECT_GT(left_after_power_cut(3 * kVisitors - kVisitors / 24 / 4), 23h);
+  EXPECT_GT(left_after_power_cut(3 * kVisitors - 3), 23h);
 }
 
 }  // namespace

@@ -145,6 +145,58 @@ TEST(CrossingOrders, AnAdmissionFollowsAnEndingThroughAnOrderWithNoStamp) {
   EXPECT_EQ(minutes_left(back), 120);
 }
 
+records::Record plain_form_at(const LoneSet& router) {
+  return in_form(records::Form::plain, router.set.find(records::admission_of(visitor(1))).value());
+}
+
+TEST(PlainForms, ThoseThatComeBackChangeNothingAndEachOutranksTheLast) {
+  LoneSet desk(uint64_t{1} << 40);
+  LoneSet portal(uint64_t{3} << 40);
+  std::vector<records::Record> sent;
+  Random random(1);
+  desk.set.consult_wall_clock(24h, false);
+  for (int step = 0; step < 40; ++step) {
+    admit((random.chance(0.5) ? desk : portal).set, visitor(1), 15h * random.below(4));
+    meet(desk, portal);
+    const records::Record plain = plain_form_at(desk);
+    ASSERT_TRUE(sent.empty() || plain.rank() > sent.back().rank());
+    sent.push_back(plain);
+    for (const records::Record& each : sent) ASSERT_FALSE(desk.set.hear(each)) << step;
+    for (LoneSet* router : {&desk, &portal}) router->run(300ms);
+  }
+}
+
+TEST(PlainForms, OneGivesWayToItsFullFormAndDoesNotOutlastItsGiversRevocation) {
+  LoneSet desk(uint64_t{1} << 40);
+  LoneSet beyond(uint64_t{3} << 40);
+  LoneSet thief(uint64_t{5} << 40);
+  admit(thief.set, visitor(1), 900h);
+  beyond.set.hear_clock(thief.set.clock());
+  for (LoneSet* router : {&desk, &beyond}) router->set.hear(plain_form_at(thief));
+  EXPECT_TRUE(admitted(beyond));
+  EXPECT_EQ(beyond.set.sum(), thief.set.sum(records::Form::plain));
+  desk.hear(thief);
+  EXPECT_EQ(desk.all(), thief.all());
+  desk.set.merge(records::member_record(5, {.revoked = true}, 1));
+  meet(desk, beyond);
+  EXPECT_FALSE(admitted(beyond));
+}
+
+TEST(PlainForms, TheySetTheClockOfARouterThatHearsNoOther) {
+  LoneSet west(1);
+  LoneSet east(3);
+  west.set.consult_wall_clock(48h, false);
+  admit(west.set, visitor(1), 1h);
+  east.set.hear(plain_form_at(west));
+  for (const auto& [giver, length] : {std::pair(&west, 2h), {&east, 0h}}) {
+    for (LoneSet* side : {&west, &east}) side->run(10s);
+    giver->set.consult_wall_clock(1h, false);
+    admit(giver->set, visitor(1), length);
+  }
+  west.set.hear(plain_form_at(east));
+  EXPECT_FALSE(admitted(west));
+}
+
 TEST(RevokedOrders, AnOrderWithNoStampThatCrossedTheThiefsHolds) {
   LoneSet desk(uint64_t{1} << 40);
   LoneSet thief(uint64_t{5} << 40);
@@ -226,6 +278,23 @@ TEST(RevokedOrders, AnOrderThatCrossedTheThiefsHolds) {
   }
 }
 
+TEST(RevokedOrders, TheyAreUndoneOnADiskThatHadNoTimeToSaveThat) {
+  LoneSet desk(uint64_t{1} << 40);
+  LoneSet thief(uint64_t{5} << 40);
+  admit(desk.set, visitor(1), 2h);
+  thief.hear(desk);
+  admit(thief.set, visitor(1), 5h);
+  desk.hear(thief);
+  Buffer disk = ExpiringFile(desk.set, {}).whole();
+  for (const bool revoked : {true, false}) {
+    LoneSet restarted(uint64_t{1} << 40);
+    restarted.set.merge(records::member_record(5, {.revoked = revoked}, 1));
+    ExpiringFile file(restarted.set, disk);
+    EXPECT_EQ(minutes_left(restarted), 120) << revoked;
+    if (const auto write = file.next_write()) carry_out(*write, disk);
+  }
+}
+
 TEST(RevokedOrders, WhatWasPutBackEndsWhenItsGiverIsRevokedToo) {
   LoneSet desk(uint64_t{1} << 40);
   LoneSet first(uint64_t{3} << 40);
@@ -262,22 +331,44 @@ TEST(SavedOrders, ASideOfASplitKeepsTheLatestAdmissionsThroughAPowerCut) {
   EXPECT_EQ(restarted.set.expiring(), kVisitors);
 }
 
-TEST(SavedOrders, ABusyRouterSavesWhatARouterOutOfReachGave) {
-  LoneSet portal(uint64_t{5} << 40);
+TEST(SavedOrders, APowerCutThatIsItselfTheSplitLosesNoAdmission) {
+  constexpr size_t kVisitors = 60;
+  LoneSet portal(1);
   LoneSet side(3);
-  ExpiringFile file(side.set, {});
-  for (size_t second = 0; second < 60; ++second) {
-    admit(portal.set, visitor(second), 1h);
+  records::ExpiringFile file(side.set, {});
+  Buffer disk;
+  for (size_t number = 0; number < kVisitors; ++number) {
+    admit(portal.set, visitor(number), 1h);
     side.hear(portal);
-    side.run(1s);
-    file.save_orphans([](uint32_t router) { return router != 5; });
-    file.next_write();
+    side.run(6s);
+    if (const auto write = file.next_write()) carry_out(*write, disk);
   }
-  ASSERT_TRUE(file.has_unwritten());
-  side.run(5s);
-  file.save_orphans([](uint32_t router) { return router == 5; });
-  file.next_write();
-  EXPECT_FALSE(file.has_unwritten());
+  LoneSet restarted(3);
+  const records::ExpiringFile loaded(restarted.set, disk);
+  ASSERT_GT(restarted.set.expiring(), 0U);
+  EXPECT_EQ(restarted.set.expiring(), kVisitors);
+}
+
+TEST(SavedOrders, AnAdmissionWithNoWallClockOutlastsARestartAndAMerge) {
+  LoneSet portal;
+  admit(portal.set, visitor(1), 1h);
+  LoneSet restarted;
+  const records::ExpiringFile loaded(restarted.set, records::ExpiringFile(portal.set, {}).whole());
+  restarted.set.hear_clock(2h, {.time = 2h});
+  EXPECT_TRUE(admitted(restarted));
+}
+
+TEST(SavedOrders, WhatARevocationPutsBackHasMovedWithTheClock) {
+  LoneSet desk(uint64_t{1} << 40);
+  LoneSet thief(uint64_t{5} << 40);
+  admit(desk.set, visitor(1), 1h);
+  thief.hear(desk);
+  admit(thief.set, visitor(1), 5h);
+  thief.set.hear_clock(2h, {.time = 2h, .era = 7});
+  LoneSet beyond(uint64_t{3} << 40);
+  beyond.hear(thief);
+  beyond.set.merge(records::member_record(5, {.revoked = true}, 1));
+  EXPECT_EQ(minutes_left(beyond), 60);
 }
 
 TEST(SavedOrders, AnAdmissionWithNoWallClockIsDatedByANeighbourOfItsGiver) {

@@ -11,15 +11,6 @@ namespace {
 
 bool admitted(const LoneSet& router) { return admitted_until(router.set, visitor(1)) > router.context.now; }
 
-TEST(OrdersExpectedToFail, AnAdmissionWithNoWallClockOutlastsARestartAndAMerge) {
-  LoneSet portal;
-  admit(portal.set, visitor(1), 1h);
-  LoneSet restarted;
-  const records::ExpiringFile loaded(restarted.set, records::ExpiringFile(portal.set, {}).whole());
-  restarted.set.hear_clock(2h, {.time = 2h});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(admitted(restarted)), "admitted");
-}
-
 TEST(OrdersExpectedToFail, NoOldDiskRevivesABanWhoseLiftingIsForgotten) {
   LoneSet desk;
   LoneSet spare(3);
@@ -30,24 +21,6 @@ TEST(OrdersExpectedToFail, NoOldDiskRevivesABanWhoseLiftingIsForgotten) {
     desk.set.merge({.name = {records::Kind::ban, 101 + 2 * run, 1}, .version = 10 + run, .void_from = 1});
   desk.hear(spare);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(banned_phones(desk.set).empty()), "banned_phones");
-}
-
-TEST(OrdersExpectedToFail, APowerCutThatIsItselfTheSplitLosesNoAdmission) {
-  constexpr size_t kVisitors = 60;
-  LoneSet portal(1);
-  LoneSet side(3);
-  records::ExpiringFile file(side.set, {});
-  Buffer disk;
-  for (size_t number = 0; number < kVisitors; ++number) {
-    admit(portal.set, visitor(number), 1h);
-    side.hear(portal);
-    side.run(6s);
-    if (const auto write = file.next_write()) carry_out(*write, disk);
-  }
-  LoneSet restarted(3);
-  const records::ExpiringFile loaded(restarted.set, disk);
-  ASSERT_GT(restarted.set.expiring(), 0U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restarted.set.expiring(), kVisitors), "expiring");
 }
 
 TEST(OrdersExpectedToFail, AnUnbanAfterABlackoutBeatsAnEarlierBanBeyondTheSplit) {
@@ -62,6 +35,20 @@ TEST(OrdersExpectedToFail, AnUnbanAfterABlackoutBeatsAnEarlierBanBeyondTheSplit)
   east.set.hear_clock(west.set.clock(), west.set.stamp());
   east.hear(west);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(banned_phones(east.set).empty()), "banned_phones");
+}
+
+TEST(OrdersExpectedToFail, AnEndingOfTheLastReleasesBeatsAnEarlierAdmissionThatItCrossed) {
+  LoneSet portal;
+  portal.set.consult_wall_clock(24h, true);
+  admit(portal.set, visitor(1), 24h);
+  records::Record ending = portal.all().at(0);
+  portal.run(10s);
+  admit(portal.set, visitor(1), 24h);
+  portal.run(10s);
+  const Buffer early = Writer().varint(++ending.ends).take();
+  ending.value.assign(early.begin(), early.end());
+  portal.set.hear(ending);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(admitted(portal)), "admitted");
 }
 
 TEST(OrdersExpectedToFail, WhatAThiefAdmittedUnderAnotherIdEndsWithItsRevocation) {
