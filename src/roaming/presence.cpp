@@ -114,9 +114,12 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
   station.use.on_frame(address, medium);
   if (medium == Medium::dhcp && !address) station.evictions.on_asking();
   station.asked_until = kNever;
+  // An old frame draws a probe only if the review finds a route in doubt. A router that is behind would read
+  // each answer late too, and ask for ever.
   if (arrived < std::max(context_.now - kFresh, where.displaced)) {
     if (!where.may_be_here()) where.state = State::in_doubt;
-    return probe(station, kAnswerWait);
+    if (address && station.has_route(*address) && arrived >= where.displaced) Probes::end(station);
+    return review_by(station, context_.now);
   }
   where.state = State::here;
   // A second frame from a stray address must not call off the probe that the first began.

@@ -149,6 +149,20 @@ TEST_F(Probed, ARouterThatIsAlwaysLateSoonStopsAskingAPhoneThatHasLeft) {
   EXPECT_LE(probes, 3);
 }
 
+TEST_F(Probed, AnAnswerThatIsReadLateDrawsNoFurtherProbe) {
+  Phone& guest = join(1, address(7), 0);
+  run(5s);
+  int probes = 0;
+  guest.on_ipv6_probe = [&] { ++probes; };
+  guest.awake = false;
+  for (int turn = 0; turn < 5; ++turn) {
+    send(guest, arp(2, guest.mac, guest.address, kGateway, kGatewayMac), 300ms);
+    run(300ms);
+  }
+  EXPECT_EQ(probes, 0);
+  EXPECT_TRUE(posts[0].delivered.contains(guest.address));
+}
+
 TEST_F(Probed, APhoneThatARestartKeptIsCountedOnceItAnswers) {
   const Phone& stays = join(1, address(7), 0);
   Phone& fades = join(2, address(8), 0);
