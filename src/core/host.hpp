@@ -125,6 +125,8 @@ class Forwarding {
   // Adds or replaces those flows of a hosted phone. Unless `complete`, it may have others. The kernel also
   // suspects that once the phone has asked for its gateway, until it is next told so.
   virtual void bind_flows(Ipv4 /*address*/, std::span<const Flow> /*flows*/, bool /*complete*/) {}
+  // Whether it does. Unlike the frame, that can be neither lost nor read late.
+  virtual bool has_greeted(Ipv4 /*address*/) { return false; }
   virtual void forget_flows(FlowSide /*side*/, Ipv4 /*address*/) {}
   // What this border's NAT knows of it, if that can be found out.
   virtual std::optional<NatState> tracking(const TcpConnection& /*connection*/) { return std::nullopt; }
@@ -175,6 +177,8 @@ class Host {
   virtual size_t replay(const Departure& departure, const NextHop& via) = 0;
   // The phone at that address has just come from a router that may do so (see bpf::Arrivals).
   virtual void expect_replay(Ipv4 /*address*/) {}
+  // When the phone at that address last sent a packet here, if that is known.
+  virtual std::optional<Time> last_heard(Ipv4 /*address*/) { return std::nullopt; }
   // Forwards an UnsurePacket as if its phone had just sent it.
   virtual void send_again(Bytes /*packet*/) {}
   virtual UnsureBacklog unsure_backlog() { return {}; }

@@ -41,6 +41,7 @@ class Daemon final : Host, os::Interfaces::Listener {
     return replayer_.replay(departure, via);
   }
   void expect_replay(Ipv4 address) override { replayer_.expect(address); }
+  std::optional<Time> last_heard(Ipv4 address) override { return replayer_.last_heard(address); }
   void send_again(Bytes packet) override { guesses_.send_again(packet); }
   UnsureBacklog unsure_backlog() override { return guesses_.backlog(); }
   void save(Bytes bytes, bool replace) override { store_.save(bytes, replace); }

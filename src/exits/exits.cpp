@@ -215,6 +215,7 @@ void Exits::take_findings(Guest& guest, std::vector<Flow>& flows) {
 void Exits::review(Guest& guest, std::vector<ToldFlow> news) {
   const Time now = context_.now;
   const bool hosted = guest.left == kNever;
+  look_for_return(guest);
   allow_for_stall(guest, now);
   if (hosted) settle_doubt(guest);
   Time due = hosted ? seek_flows(guest) : kNever;

@@ -87,7 +87,7 @@ class Exits {
     Time strange_until = Time::min();  // it may have flows by a border that nobody here has heard of
     bool heard = false;  // the kernel took a guess from it soon after, and so would have taken a call's
     Time guessed = Time::min();     // the latest, by the kernel
-    Time reappeared = Time::min();  // the latest that came after a silence in which it could have roamed
+    Time reappeared = Time::min();  // the latest sign that it is back from a roam
     std::set<uint32_t> broken_off;  // streams that stopped before they had proved to be calls
     Time left = kNever;
     std::optional<RouterId> old_router;
@@ -147,6 +147,7 @@ class Exits {
   void seek_afresh(Guest& guest, std::optional<RouterId> old_router);
   void settle_doubt(Guest& guest);
   void listen_afresh(Guest& guest, Time from);
+  void look_for_return(Guest& guest);
   void allow_for_stall(Guest& guest, Time by);
   void give_up(Guest& guest, uint32_t fingerprint);
   void look_at_backlog();
@@ -168,6 +169,7 @@ class Exits {
   void release_unsure(const Guest& guest, const std::vector<Flow>& known, const std::vector<Flow>& placed);
   void place_disowned(const Guest& guest, std::vector<Flow>& flows) const;
   Time borders_needed_at(const Guest& guest, bool old_router_may_answer) const;
+  static bool is_like_a_call(const Guest& guest, uint32_t fingerprint, const Unsure::Record& record);
   bool is_undecided(const Guest& guest, const std::vector<Flow>& flows) const;
   bool all_have_answered(const Guest& guest) const;
   bool has_nobody_to_ask(const Guest& guest) const;

@@ -41,8 +41,12 @@ bool Outlook::update() {
   network_exits_ = mesh::network_exits(borders_);
   for (const mesh::Borders::Entry& entry : borders_.all()) {
     if (!entry.anchor) continue;
+    if (!known_.contains(entry.exit)) reaches_.clear();
     Known& known = known_[entry.exit];
-    if (std::exchange(known.lost, kNever) != kNever) merged_until_ = now + kMergeTime;
+    if (std::exchange(known.lost, kNever) != kNever) {
+      merged_until_ = now + kMergeTime;
+      reaches_.clear();
+    }
     changed = std::exchange(known.networks, entry.networks) != entry.networks || changed;
     const std::optional<RouterId> last = std::exchange(known.run, entry.run);
     const uint16_t epoch = last == entry.run ? known.epoch : 0;
@@ -52,6 +56,7 @@ bool Outlook::update() {
       changed = true;
     }
   }
+  reaches_.insert(reach());
   for (auto& [exit, known] : known_) {
     const bool word = translates(exit);
     changed = std::exchange(known.translates, word) != word || changed;
@@ -183,6 +188,10 @@ uint16_t Outlook::reach() const {
     if (entry.anchor) digest = (digest + entry.exit + 1) * 0x9e3779b1;
   }
   return digest % UINT16_MAX + 1;
+}
+
+bool Outlook::reaches_beyond(uint16_t earlier) const {
+  return earlier != reach() && !(reaches_.contains(earlier) && reaches_.contains(reach()));
 }
 
 Time Outlook::settles_at() const {

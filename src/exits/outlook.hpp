@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "mesh/network_exits.hpp"
 
 namespace tidemesh::exits {
@@ -46,6 +48,8 @@ class Outlook {
   bool lacks_border() const;
   // A digest of the borders in reach, which is never 0.
   uint16_t reach() const;
+  // Some border may be in reach that was not in that one.
+  bool reaches_beyond(uint16_t earlier) const;
   // There is no way out for IPv4, and its flows are translated.
   bool stranded() const { return stranded_; }
   // Until then, the first border to come back may be followed by the one that a flow with no exit has used.
@@ -73,6 +77,7 @@ class Outlook {
   const mesh::Borders& borders_;
   std::map<ExitId, Known> known_;  // at most twice mesh::kMaxBorders
   mesh::NetworkExits network_exits_;
+  std::set<uint16_t> reaches_;  // each reach() since a border last came into it, so one for each lost since
   Time merged_until_ = Time::min();
   Time unnamed_until_ = Time::min();
   std::optional<ExitId> last_best_;  // for IPv4

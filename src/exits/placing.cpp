@@ -21,7 +21,10 @@ void Exits::listen_afresh(Guest& guest, Time from) {
 // begins nothing afresh, or a daemon that is always late would never finish. The kernel has taken them since
 // `by` at the latest.
 void Exits::allow_for_stall(Guest& guest, Time by) {
-  const bool listening = guest.review_due <= guest.arrived + kCallResumes + kCallProven;
+  const bool suspects = std::ranges::any_of(unsure_.of(guest.address), [&](const auto& each) {
+    return is_like_a_call(guest, each.first, each.second);
+  });
+  const bool listening = guest.review_due <= guest.arrived + kCallResumes + (suspects ? kCallProven : 0s);
   if (!listening || context_.now <= guest.review_due + kListenEvery) return;
   look_at_backlog();
   if (loss_found_ >= guest.review_due) {
@@ -29,6 +32,13 @@ void Exits::allow_for_stall(Guest& guest, Time by) {
   } else if (heard_until_ >= by && !std::exchange(guest.heard, true)) {
     listen_afresh(guest, by);
   }
+}
+
+// A stall hides a roam only if the phone has come back since. Its mere silence must not begin the search
+// again, or a daemon that is always late would never finish.
+void Exits::look_for_return(Guest& guest) {
+  if (context_.now < behind_until_ && guest.sought < resumed_ && forwarding_.has_greeted(guest.address))
+    guest.reappeared = context_.now;
 }
 
 void Exits::look_at_backlog() {
@@ -52,8 +62,10 @@ void Exits::on_unsure(UnsurePacket packet) {
   Guest& guest = found->second;
   if (packet.arrived >= guest.arrived && packet.arrived < guest.arrived + kCallResumes) guest.heard = true;
   allow_for_stall(guest, std::max(packet.arrived, guest.arrived));
-  if (packet.arrived >= std::max(guest.sought, guest.guessed) + kMissesRoams)
+  if ((guest.seems_away || Flow{packet.fingerprint}.tcp()) &&
+      packet.arrived >= std::max(guest.sought, guest.guessed) + kMissesRoams)
     guest.reappeared = packet.arrived;
+  look_for_return(guest);
   guest.guessed = packet.arrived;
   const bool may_have_roamed =
       guest.complete && context_.now < behind_until_ && guest.sought < std::min(resumed_, guest.reappeared);
@@ -83,6 +95,11 @@ bool Exits::may_have_unknown_flows(const Guest& guest) const {
 
 Time Exits::wary_until(const Guest& guest) const {
   return !guest.newcomer && may_have_unknown_flows(guest) ? guest.arrived + kCallResumes : Time::min();
+}
+
+bool Exits::is_like_a_call(const Guest& guest, uint32_t fingerprint, const Unsure::Record& record) {
+  return (record.first < guest.arrived + kCallResumes || guest.broken_off.contains(fingerprint)) &&
+         record.longest_pause < kCallPause;
 }
 
 // The kernel would take such a flow for new as soon as the set was complete.
@@ -121,9 +138,7 @@ Time Exits::place_unsure(Guest& guest, std::vector<Flow>& flows) {
       due = std::min(due, guest.remind_at);
       continue;
     }
-    const bool like_a_call =
-        (record.first < guest.arrived + kCallResumes || guest.broken_off.contains(fingerprint)) &&
-        record.longest_pause < kCallPause;
+    const bool like_a_call = is_like_a_call(guest, fingerprint, record);
     const bool lone = record.is_lone(fingerprint);
     if (binds && (flow.tcp() || (like_a_call && may_have_unknown_flows(guest)))) {
       if (!lone) canvass_.open(guest.address);
@@ -164,7 +179,7 @@ Time Exits::place_unsure(Guest& guest, std::vector<Flow>& flows) {
 // A stream that stops may have left with its phone, and is tested again if it comes back.
 void Exits::give_up(Guest& guest, uint32_t fingerprint) {
   const Unsure::Record& record = unsure_.of(guest.address).at(fingerprint);
-  if (guest.guessed < record.last + kOneTry) guest.seems_away = true;
+  if (!record.is_lone(fingerprint) && guest.guessed < record.last + kOneTry) guest.seems_away = true;
   guest.broken_off.erase(fingerprint);
   if (record.last >= record.first + kCallResumes && guest.broken_off.size() < kMostFlows)
     guest.broken_off.insert(fingerprint);

@@ -35,10 +35,12 @@ void Exits::settle_doubt(Guest& guest) {
   if (canvass_.all_answered(guest.address)) {
     guest.asked = guest.all_answered = outlook_.reach();
     if (!outlook_.lacks_border() && context_.now >= guest.strange_until) guest.doubted_until = Time::min();
-  } else if (guest.asked != outlook_.reach()) {
+  } else if (outlook_.reaches_beyond(guest.asked)) {
     seek_afresh(guest, std::nullopt);
     guest.doubted_until = until;
     canvass_.open(guest.address);
+  } else {
+    guest.asked = outlook_.reach();
   }
 }
 

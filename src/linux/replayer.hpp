@@ -20,10 +20,10 @@ class Replayer {
   size_t replay(const Departure& departure, const NextHop& via);
   // At the phone's new router.
   void expect(Ipv4 address);
+  std::optional<Time> last_heard(Ipv4 address);
 
  private:
   void read();
-  std::optional<Time> last_heard(Ipv4 address);
   bool send(Buffer copy, const MeshLink& link, const bpf::Hop& hop);
 
   Kernel& kernel_;

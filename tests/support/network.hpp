@@ -89,6 +89,8 @@ class RecordingHost : public Host, public Forwarding {
   void bind_flows(Ipv4, std::span<const Flow> flows, bool) override {
     bound.insert(bound.end(), flows.begin(), flows.end());
   }
+  bool has_greeted(Ipv4) override { return greeted; }
+  std::optional<Time> last_heard(Ipv4) override { return phone_heard; }
   void pace(const NextHop& to, uint32_t ns_per_byte) override {
     outlets[router_at(to.address)].ns_per_byte = ns_per_byte;
   }
@@ -102,6 +104,8 @@ class RecordingHost : public Host, public Forwarding {
   std::vector<std::string> problems;
   std::vector<Flow> every_phones_flows;
   std::vector<Flow> bound;
+  bool greeted = false;
+  std::optional<Time> phone_heard;
   std::map<Ipv4, Anchor> hosts;
   std::map<Anchor, std::optional<NextHop>> anchors;
   std::map<uint32_t, std::optional<Anchor>> boxes;

@@ -132,6 +132,11 @@ class FlowStore : public Forwarding {
     }
   }
 
+  bool has_greeted(Ipv4 address) final {
+    FlowSet first{};
+    return read(Shelf::hosted, address.value, &first) && first.homecoming.listens_until != 0;
+  }
+
  protected:
   // False if there is no such page.
   virtual bool read(Shelf shelf, PageKey key, void* page) = 0;
