@@ -419,11 +419,9 @@ void Machine::raise(Mac neighbour, bpf::Alarm alarm) {
 }
 
 size_t Machine::replay(const Departure& departure, const NextHop& via) {
-  const auto talker = talkers_.find(departure.address.value);
   const Mac neighbour = radio_mac(router_of(via.address));
   copies_.expire(clock());
-  std::vector<Buffer> missed =
-      copies_.take(departure, talker != talkers_.end() ? std::optional(talker->second) : std::nullopt);
+  std::vector<Buffer> missed = copies_.take(departure, last_heard(departure.address));
   for (Buffer& frame : missed) {
     processor_.spend(now_, cost::kFrameSent);
     count_replay(frame);

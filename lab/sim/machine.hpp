@@ -45,6 +45,10 @@ class Machine : Host {
   void deauthenticate(Mac phone) override { world_.deauthenticate(now_, index_, phone); }
   size_t replay(const Departure& departure, const NextHop& via) override;
   void expect_replay(Ipv4 address) override;
+  std::optional<Time> last_heard(Ipv4 address) override {
+    const auto talker = talkers_.find(address.value);
+    return talker != talkers_.end() ? std::optional(talker->second) : std::nullopt;
+  }
   void send_again(Bytes packet) override;
   UnsureBacklog unsure_backlog() override;
   void save(Bytes bytes, bool replace) override;

@@ -60,7 +60,7 @@ void Exits::on_arrived(const Arrival& arrival) {
   guest.address = address;
   guest.phone = arrival.phone;
   guest.seems_away = false;
-  if (context_.now > guest.arrived + kCallResumes) guest.newcomer = false;
+  if (context_.now > guest.arrived + kCallResumes) guest.newcomer = guest.came_straight = false;
   // Its later guesses may have been read first.
   const bool listened =
       arrival.greeted != kNever && (guest.heard || arrival.greeted > guest.arrived + kCallResumes);

@@ -100,6 +100,7 @@ class Exits {
     bool newcomer = false;          // it came with no flows
     bool vouched = false;           // that, or its old router has handed them all over
     bool complete = false;          // that, or the borders have had their say
+    bool came_straight = false;     // from its old router, with no time for a visit beyond a split
     // Until then it may have datagram flows that only a border knows of, which has not answered.
     Time doubted_until = Time::min();
     uint16_t asked = 0;         // the Outlook::reach() when the search ended
@@ -154,6 +155,7 @@ class Exits {
   void sweep();
   void forget(Ipv4 address);
   HandFlows handover_for(const Guest& guest, RouterId to);
+  bool has_just_left(const Guest& guest) const;
   void hand(const Guest& guest, RouterId to);
   void await_receipts(Guest& guest);
   void repeat_ends(Guest& guest, unsigned times);

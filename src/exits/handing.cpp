@@ -47,11 +47,21 @@ void Exits::on_located(Ipv4 address, RouterId router, bool same_phone) {
   }
 }
 
+// It had been here for long enough to show its calls, too.
+bool Exits::has_just_left(const Guest& guest) const {
+  const Time heard = context_.host.last_heard(guest.address).value_or(Time::min());
+  const bool tested = guest.came_straight || heard >= guest.arrived + kCallResumes + kCallProven;
+  return heard > context_.now - kShortestVisit && tested && guest.broken_off.empty() &&
+         context_.now >= behind_until_;
+}
+
 HandFlows Exits::handover_for(const Guest& guest, RouterId to) {
   const bool all = guest.complete && guest.heir && guest.heir->router == to;
   HandFlows handed{guest.address, all ? guest.heir->version : 0, {}, guest.phone};
   if (context_.now < guest.doubted_until)
     handed.doubt = {static_cast<uint8_t>((guest.doubted_until - context_.now) / 1s), guest.all_answered};
+  handed.just_left = has_just_left(guest);
+  handed.no_stranger = !guest.brought_unplaced && context_.now >= guest.strange_until;
   for (const Flow& flow : forwarding_.flows(FlowSide::hosted, guest.address))
     handed.flows.push_back(told(flow, may_have_worked_elsewhere(guest, flow)
                                           ? 0s
@@ -109,6 +119,8 @@ void Exits::on_message(RouterId from, const HandFlows& page) {
   const bool completes = !guest.vouched && handed.complete_at > guest.old_version;
   if (completes) {
     guest.complete = guest.vouched = true;
+    guest.came_straight =
+        handed.just_left && from == guest.old_router && guest.arrived < guest.sought + kShortestVisit;
     guest.doubted_until = std::min(guest.doubted_until, context_.now + Seconds(handed.doubt.seconds));
     guest.asked = guest.all_answered = handed.doubt.all_answered;
     // What is left here of an earlier visit, and is not among these, has ended since.
@@ -123,7 +135,7 @@ void Exits::on_message(RouterId from, const HandFlows& page) {
     for (const ToldFlow& flow : handed.flows) guest.waits.forget(flow.fingerprint);
     if (!ended.empty()) forwarding_.bind_flows(guest.address, ended, false);
   }
-  if (std::ranges::any_of(handed.flows, unplaced)) guest.brought_unplaced = true;
+  if (std::ranges::any_of(handed.flows, unplaced) && !handed.no_stranger) guest.brought_unplaced = true;
   review(guest, handed.flows);
   // The phone has outrun its flows.
   if (completes && guest.heir) hand(guest, guest.heir->router);

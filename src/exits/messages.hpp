@@ -88,7 +88,7 @@ struct HandFlows {
     auto fields() { return std::tie(seconds, all_answered); }
   };
 
-  static constexpr size_t kOtherBytes = 35;
+  static constexpr size_t kOtherBytes = 37;
   static constexpr Topic kTopic = Topic::hand_flows;
   Ipv4 address;
   // The version of the location that took the phone away, if these have all its datagram flows; or else 0.
@@ -99,10 +99,13 @@ struct HandFlows {
   Part part{};
   Doubt doubt{};
   std::vector<Ends<TcpEnds6>> ends6{};
-  uint8_t receipt = 0;    // what an EndsHeard is to name, if the page has ends
-  bool repeated = false;  // for want of that, so only the ends that are lacking count
+  uint8_t receipt = 0;       // what an EndsHeard is to name, if the page has ends
+  bool repeated = false;     // for want of that, so only the ends that are lacking count
+  bool just_left = false;    // too lately to have begun a call beyond a split
+  bool no_stranger = false;  // so a flow with no exit can only be a known border's
   auto fields() {
-    return std::tie(address, complete_at, flows, phone, ends, part, doubt, ends6, receipt, repeated);
+    return std::tie(address, complete_at, flows, phone, ends, part, doubt, ends6, receipt, repeated,
+                    just_left, no_stranger);
   }
 };
 

@@ -174,6 +174,12 @@ bool Outlook::has_lately_forgotten(ExitId exit) const {
 
 bool Outlook::divided() const { return binds(true) && (context_.now < merged_until_ || lacks_border()); }
 
+bool Outlook::long_divided() const {
+  return context_.now >= merged_until_ && std::ranges::none_of(borders_.all(), [&](const auto& border) {
+           return !border.anchor && border.lost > context_.now - Waits::kPatience;
+         });
+}
+
 bool Outlook::lacks_border() const {
   const auto known_only_by_its_flows = [&](const auto& each) {
     return each.second.lost != kNever && context_.may_be_border(each.first) &&

@@ -45,6 +45,8 @@ class Outlook {
   bool has_lately_forgotten(ExitId exit) const;
   // A phone may have been in another fragment, unseen: some border may be out of reach, or was until lately.
   bool divided() const;
+  // And each has been so for longer than its flows are owed a wait.
+  bool long_divided() const;
   bool lacks_border() const;
   // A digest of the borders in reach, which is never 0.
   uint16_t reach() const;

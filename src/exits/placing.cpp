@@ -89,7 +89,8 @@ bool Exits::has_nobody_to_ask(const Guest& guest) const {
 }
 
 bool Exits::may_have_unknown_flows(const Guest& guest) const {
-  return outlook_.divided() || context_.now < guest.strange_until ||
+  const bool may_have_crossed = outlook_.divided() && !(guest.came_straight && outlook_.long_divided());
+  return may_have_crossed || context_.now < guest.strange_until ||
          !(guest.vouched || canvass_.all_answered(guest.address));
 }
 

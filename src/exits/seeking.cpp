@@ -18,7 +18,7 @@ constexpr Duration kHandshake = 5s;
 }  // namespace
 
 void Exits::seek_afresh(Guest& guest, std::optional<RouterId> old_router) {
-  guest.complete = guest.vouched = guest.newcomer = false;
+  guest.complete = guest.vouched = guest.newcomer = guest.came_straight = false;
   guest.old_router = old_router;
   guest.reminders = 0;
   guest.sought = guest.remind_at = context_.now;

@@ -267,6 +267,92 @@ TEST_F(Silence, OfABorderBeyondACutIsMadeGoodWhenItReturns) {
   EXPECT_GE(inquiries(), 1);
 }
 
+TEST_F(Silence, OfABorderThatIsLostBeginsNoSearch) {
+  exits::Exits& exits = start_exits();
+  net_.run(1s);
+  exits.on_arrived({kAddress, kPhone, exits::Arrival::From::elsewhere, net_.context(1).id});
+  exits.on_message(net_.context(1).id,
+                   exits::HandFlows{.address = kAddress, .complete_at = 1, .doubt = {100, outlook_.reach()}});
+  net_.cut(0, 1);
+  net_.run(5s);
+  EXPECT_EQ(inquiries(), 0);
+}
+
+TEST_F(Silence, OfAPhoneInAStallBeginsNoSearchUnlessItHasComeBack) {
+  exits::Exits& exits = start_exits();
+  net_.run(1s);
+  exits.on_arrived({kAddress, kPhone, exits::Arrival::From::nowhere});
+  for (const bool is_back : {false, true}) {
+    net_.run(1s);
+    net_.host(kLamp).greeted = is_back;
+    exits.on_stalled(600ms);
+    exits.on_unsure({kAddress, kCall, east_, {}, net_.now()});
+    net_.run(500ms);
+    EXPECT_EQ(inquiries(), is_back ? 1 : 0);
+  }
+}
+
+// The west border is cut off, and a phone that walks from one lamppost to the other begins a stream at once.
+class NewStream : public Waiting {
+ protected:
+  NewStream() {
+    start_exits();
+    net_[kLamp].on_other_routed = [this](RouterId from, Topic topic, Reader& in) {
+      dispatch(exits_.value(), from, topic, in);
+    };
+    net_.run(1s);
+    old_.on_arrived({kAddress, kPhone, exits::Arrival::From::nowhere});
+    net_.cut(0, 1);
+  }
+
+  void roam(Duration silence) {
+    net_.host(1).phone_heard = net_.now() - silence;
+    exits_.value().on_arrived({kAddress, kPhone, exits::Arrival::From::elsewhere, net_.context(1).id});
+    old_.on_moved(kAddress, net_.context(kLamp).id, 1);
+  }
+  std::optional<ExitId> exit_of_stream() {
+    const std::vector<Flow>& bound = net_.host(kLamp).bound;
+    for (int packets = 0; packets < 40 && bound.empty(); ++packets) {
+      exits_.value().on_unsure({kAddress, kCall, {}, {}, net_.now()});
+      net_.run(50ms);
+    }
+    return bound.at(0).exit;
+  }
+
+  exits::Exits old_{net_.context(1), net_[1].mesh, net_[1].borders, Ipv4{}, [](Mac, Ipv4) {}};
+};
+
+TEST_F(NewStream, GetsOutIfTheBorderHasLongBeenOff) {
+  net_.run(40s);
+  roam(1s);
+  EXPECT_EQ(exit_of_stream(), east_);
+}
+
+TEST_F(NewStream, WaitsIfThePhoneHadTimeToVisitThatBorder) {
+  net_.run(40s);
+  roam(3s);
+  EXPECT_EQ(exit_of_stream(), std::nullopt);
+}
+
+TEST_F(NewStream, WaitsIfTheBorderWasLostLately) {
+  net_.run(20s);
+  roam(1s);
+  EXPECT_EQ(exit_of_stream(), std::nullopt);
+}
+
+TEST_F(NewStream, ThatWaitsIsFreedAtTheMergeThoughItsPhoneHasRoamed) {
+  net_.run(5s);
+  net_.host(1).every_phones_flows = {{kCall, {}, 0s, State::waiting}};
+  roam(0s);
+  net_.run(1s);
+  net_.host(kLamp).every_phones_flows = net_.host(kLamp).bound;
+  net_.mend(0, 1);
+  net_.run(5s);
+  for (const size_t border : {0, 3})
+    exits_.value().on_message(net_.context(border).id, exits::LetOut{1000, {{kAddress}}});
+  EXPECT_EQ(net_.host(kLamp).bound.back().exit, east_);
+}
+
 TEST_F(Silence, OfABorderThatHasMoreToSayEndsNoSearch) {
   exits::Exits& exits = start_exits();
   net_.run(1s);
