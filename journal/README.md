@@ -309,6 +309,7 @@ found later. Those that are still open are among the [known issues](../README.md
 - [An 802.11k entry that was added by hand was removed](bug-neighbour-added-by-hand.md)
 - [A full router gave a living neighbour's place to another](bug-neighbours-place-taken-by-age.md)
 - [New flows stuck to a provider that had just died](bug-new-flows-stick-to-a-dead-provider.md)
+- [A new stream waited for a border that had long been off](bug-new-stream-waits-for-a-border-that-is-off.md)
 - [A neighbour's new MAC address was ignored for 5 s](bug-new-mac-address-is-held-off.md)
 - [A new phone inherited the exits of its address's last holder](bug-new-phone-inherits-an-exit.md)
 - [An address's next holder was sent the last one's data](bug-next-holder-gets-old-data.md)
