@@ -25,7 +25,9 @@ At first that let an ending from before a blackout beat a fresh admission at a r
 
 **Tests.** `CrossingOrders.*`. The property test had left out the orders that nothing can date, and never restarted its first router. `OrTheStricterWhereNothingCanOrderThem` has both, and old disks. It passed seeds 1 to 200, and without the rule for eras it fails on one of its twelve.
 
-**Open.** A ban still beats a later unban of another era. `OrderClock::reading_at` could order them, but in a signed district a router cannot tell the others what it found.
+A ban also beat a later unban of another era. A router that has met both clocks now voids it (`OfABanAndAnUnbanOfTwoErasTheLaterWinsWhicheverClockIsAhead`).
+
+**Open.** In a signed district that router cannot tell the others what it found, so the ban stands.
 
 ## An order of 0.5.0's broke the chain
 

@@ -45,3 +45,15 @@ The larger records also [overfilled 0.5.0](bug-admissions-outgrow-their-room.md)
 **Found** by reading. After a blackout and a merge, `revoke` put back an admission that had ended early. A replaced order that is still running now moves with its record. It may have been given before the blackout, which then lengthens it.
 
 **Test.** `WhatARevocationPutsBackHasMovedWithTheClock`.
+
+## A router that heard only of the recovery
+
+**Found by** the desk tester (a model), on real daemons, before any release. It was off from before `revoke` until after `enrol ID`, and then spread the thief's orders.
+
+**Cause.** The new member's record replaced the revocation, and nothing else remembered it.
+
+**Fix.** The record counts recoveries, and each gives the router another id as a giver. All earlier ones stay revoked. Voiding orders up to a stamp was rejected, since the thief chooses its stamps.
+
+**Cost.** If a recovered router is wiped again, what it admits before it has heard its own record is undone. 0.5.0's `tidemeshctl` drops the count.
+
+**Test.** `TheyAreUndoneByARouterThatHearsOnlyOfTheRecovery`.

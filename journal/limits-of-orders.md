@@ -10,7 +10,6 @@ For each of these cases, here are two histories that give a router or `tidemeshc
 | With no operator's key, a lamppost can ban | The operator logs in there and runs `ban`, or adds `uplink`, as the manual allows. | A thief does. | `test_by_default_a_lamppost_cannot_ban_a_phone_everywhere` |
 | A thief's leases stay | The router granted the lease to a phone that now sleeps. It must outlast that router. | The thief made it up. | None |
 | A thief with a member's id uses an outgoing key | The neighbour is that member, and the packets with its copy of the key have been lost so far. Its link must stay. | It is the thief, who cannot open that copy. Any other challenge can be lost likewise. | `AThiefWithAMembersIdCannotUseAnOutgoingKey` |
-| A thief uses a second key | After `revoke`, the operator adds a key to `key_file`, and installs a new router with it. That router must join. | The key had been put on the stolen router alone, and the new id is the thief's. | `test_a_thief_with_a_new_id_cannot_use_a_second_key_that_only_it_had` |
 
 A second reader (a model) accepts four, which are now [stated limits](../docs/promises.md#limits): the old disk, the order before a router's turn, no operator's key, and a thief's leases. The others stay known issues.
 
@@ -18,4 +17,3 @@ A second reader (a model) accepts four, which are now [stated limits](../docs/pr
 |---|---|
 | A bundle | The operator has had the last key. If the new secret's file named that key, the tool could check the bundle's signature. |
 | An outgoing key | A member can answer a challenge, and the thief cannot. A lost challenge may cost the member time, as any lost packet does. |
-| A second key | A new router need not join by that key, since the manual gives it the sent one. So other keys could be kept for members. |

@@ -103,6 +103,13 @@ std::vector<std::string> membership_faults(const records::RecordSet& records,
       faults.push_back(fmt::format("a revoked router has the district's key; run tidemeshctl revoke {:06x}",
                                    record.name.subject));
   }
+  // As after the loss of every disk, since a restore brings back no key.
+  const std::vector<Key>& keys = context.settings.keys;
+  const auto is_latest = [&](const Key& key) { return is_latest_key(records, key); };
+  if (change && !keys.empty() && !is_revoked(records, own) && std::ranges::none_of(keys, is_latest))
+    faults.emplace_back(
+        "this router lacks the sent key, so a revoked router can join it; put that key in key_file, or enrol "
+        "and revoke again");
   return faults;
 }
 

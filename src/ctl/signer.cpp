@@ -190,8 +190,10 @@ std::vector<Json> Signer::enrol(const std::vector<std::string>& ids) const {
       continue;
     }
     const bool border = !router.at("uplink").is_null();
-    fresh[{Kind::member, id}] =
-        records::member_record(id, {.key = key.value(), .name = name_of(router)}, version);
+    const auto recoveries =
+        static_cast<uint8_t>(old == nullptr ? 0 : old->recoveries + (old->revoked ? 1 : 0));
+    fresh[{Kind::member, id}] = records::member_record(
+        id, {.key = key.value(), .name = name_of(router), .recoveries = recoveries}, version);
     if (border || old != nullptr) fresh[{Kind::border, id}] = records::border_record(id, border, version);
     lines.push_back(outcome(id, name_of(router), border ? "enrolled as a border" : "enrolled"));
   }

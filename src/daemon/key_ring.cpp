@@ -189,6 +189,7 @@ Settings KeyRing::settings() const {
     if (std::ranges::count(retired_, key) == 0 && key != district_->key) settings.added_keys.push_back(key);
   }
   std::ranges::for_each(settings.added_keys, add);
+  std::ranges::copy(settings.added_keys, std::back_inserter(settings.members_only_keys));
   return settings;
 }
 

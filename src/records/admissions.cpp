@@ -34,7 +34,7 @@ bool admit(RecordSet& records, Mac phone, Seconds length) {
   Order order({.name = admission_of(phone), .ends = records.after(kOrderRemembered), .own = true});
   order.until = length > 0s ? records.after(length) : 0;
   order.length = length.count();
-  order.giver = records.context().id.hardware();
+  order.giver = records.own_giver();
   order.era = records.stamp().era;
   order.set_time(std::max(records.stamp().time, found ? Order(*found).stamp().time + 1ms : 1s));
   if (found) {
@@ -88,7 +88,7 @@ std::optional<Record> redated_admission(const RecordSet& records, const Record& 
   const std::optional<Duration> given_at = records.order_clock().reading_at(order.stamp());
   // Nothing says whether it was given before the lost time or after, so its giver errs on the long side.
   const bool undated = jump.with_stamp && !given_at && order.era != Stamp::kTrue && order.stamped() &&
-                       order.giver == records.context().id.hardware();
+                       order.giver == records.own_giver();
   if (!admission.own && !undated) {
     // Its stamp shows how much of its length is left, by whichever clock its end was chosen.
     const Duration age = records.stamp().time - given_at.value_or(order.stamp().time);

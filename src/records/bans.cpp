@@ -25,6 +25,18 @@ bool pardoned(const RecordSet& records, const Ban& ban) {
   return pardon && stamp_of(*pardon).surely_after(ban.given);
 }
 
+// Only a router that has met both eras' clocks can tell, and it forgets them when it restarts.
+bool pardoned_in_another_era(const RecordSet& records, const Ban& ban) {
+  const std::optional<Duration> banned_at = records.order_clock().reading_at(ban.given);
+  bool later = false;
+  records.scan({Kind::pardon, ban.phone.number()}, [&](const Record& pardon) {
+    if (pardon.name.kind != Kind::pardon || pardon.name.subject != ban.phone.number()) return false;
+    later = banned_at && records.order_clock().reading_at(stamp_of(pardon)) > *banned_at + OrderClock::kSlack;
+    return !later;
+  });
+  return later;
+}
+
 // The latest comes last.
 std::vector<std::pair<Record, Ban>> all_bans(const RecordSet& records) {
   std::vector<std::pair<Record, Ban>> bans;
@@ -76,7 +88,9 @@ std::vector<Record> pardoned_bans(const RecordSet& records) {
 }
 
 void void_pardoned_bans(RecordSet& records) {
-  for (const Record& record : pardoned_bans(records)) make_void(records, record.name);
+  for (const auto& [record, ban] : all_bans(records)) {
+    if (pardoned(records, ban) || pardoned_in_another_era(records, ban)) make_void(records, record.name);
+  }
 }
 
 std::map<Mac, std::string> banned_phones(const RecordSet& records) {

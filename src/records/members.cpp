@@ -15,7 +15,8 @@ struct MemberValue {
   std::string key;
   bool revoked = false;
   std::string name;
-  auto fields() { return std::tie(key, revoked, name); }
+  uint8_t recoveries = 0;
+  auto fields() { return std::tie(key, revoked, name, recoveries); }
 };
 
 constexpr size_t kHashSize = 16;
@@ -59,17 +60,22 @@ bool fits(const Record& sealed, const Record& change) {
 
 }  // namespace
 
+uint32_t giver_id(uint32_t router, uint8_t recoveries) {
+  constexpr uint32_t kStep = 0x9e'3779;  // far from the ids of one batch of routers
+  return (router + recoveries * kStep) & 0xff'ffff;
+}
+
 Record member_record(uint32_t router, const Member& member, uint32_t version) {
-  return {
-      .name = {Kind::member, router},
-      .version = version,
-      .value = to_value(MemberValue{{member.key.begin(), member.key.end()}, member.revoked, member.name})};
+  return {.name = {Kind::member, router},
+          .version = version,
+          .value = to_value(MemberValue{
+              {member.key.begin(), member.key.end()}, member.revoked, member.name, member.recoveries})};
 }
 
 Member member_in(const Record& record) {
   const auto value = value_of<MemberValue>(record);
   const Buffer key(value.key.begin(), value.key.end());
-  return {Reader(key).array<32>(), value.revoked, value.name};
+  return {Reader(key).array<32>(), value.revoked, value.name, value.recoveries};
 }
 
 std::optional<Member> find_member(const RecordSet& records, uint32_t router) {

@@ -12,7 +12,11 @@ struct Member {
   PublicKey key{};
   bool revoked = false;
   std::string name;
+  uint8_t recoveries = 0;  // how often it has been enrolled again after a revocation
 };
+
+// What a router's admissions name as their giver. It changes at each recovery, so that the thief's stay void.
+uint32_t giver_id(uint32_t router, uint8_t recoveries);
 
 Record member_record(uint32_t router, const Member& member, uint32_t version);
 Member member_in(const Record& record);

@@ -241,11 +241,19 @@ bool RecordSet::keep(Record record, bool replaces) {
 void RecordSet::on_member(const Record& member) {
   const auto router = static_cast<uint32_t>(member.name.subject);
   if (member.name != Name{Kind::member, router} || member.expires()) return;
-  if (!member_in(member).revoked || router == context_.id.hardware() || router == kUnknownGiver) {
-    revoked_.erase(router);
-  } else if (revoked_.insert(router).second) {
-    undo_revoked();
+  const Member listed = member_in(member);
+  const uint32_t giver = giver_id(router, listed.recoveries);
+  if (router == context_.id.hardware()) own_giver_ = giver;
+  const std::set<uint32_t> before = revoked_;
+  for (uint8_t earlier = 0; earlier < listed.recoveries; ++earlier)
+    revoked_.insert(giver_id(router, earlier));
+  if (listed.revoked && giver != own_giver_) {
+    revoked_.insert(giver);
+  } else {
+    revoked_.erase(giver);
   }
+  revoked_.erase(kUnknownGiver);
+  if (!std::ranges::includes(before, revoked_)) undo_revoked();
 }
 
 void RecordSet::undo_revoked_after(const std::function<void()>& load) {

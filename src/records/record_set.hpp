@@ -65,6 +65,8 @@ class RecordSet {
 
   // One that no router has used or will use. Each run of a daemon has an id of its own, even on an old disk.
   Name new_name(Kind kind) { return {kind, context_.id.value, ++names_given_}; }
+  // As this router's admissions name it.
+  uint32_t own_giver() const { return own_giver_; }
   // Higher than any that has been heard, and at least the second of the stamp.
   uint32_t next_version() const { return std::max<uint32_t>(highest_version_ + 1, stamp().time / 1s); }
   // A lasting record in place of any with that name. An empty value withdraws it.
@@ -135,7 +137,8 @@ class RecordSet {
   std::array<Amount, share_count> used_{};
   size_t expiring_ = 0;
   size_t long_kept_ = 0;
-  std::set<uint32_t> revoked_;  // of the members
+  std::set<uint32_t> revoked_;  // givers, at most 256 for each member
+  uint32_t own_giver_ = context_.id.hardware();
   std::map<Kind, size_t> lasting_counts_;
   std::array<Sums, 2> sums_;  // by form
   uint32_t names_given_ = 0;

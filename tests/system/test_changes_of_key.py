@@ -158,3 +158,36 @@ def test_enrol_gathers_an_order_from_before_another_routers_turn(net: Network) -
     accept(operator, last)
     operator.enrol(2)
     wait_for("the ban", lambda: bans(first) == [NUISANCE], 5)
+
+
+@pytest.mark.long
+def test_a_thief_with_a_new_id_cannot_use_a_second_key_that_only_it_had(net: Network) -> None:
+    desk, late, thief = routers = net.line(3)
+    operator, both_keys = Operator(desk), f"{KEY}\n{'5a' * 32}\n"
+    operator.start_and_enrol(net, *routers)
+    thief.stop()
+    revoke(operator, thief, desk, late)
+    net.settle(desk, late)
+    for router in [thief, late]:
+        router.write("key", both_keys)
+    accept(operator, late)
+    thief.run("find state -mindepth 1 -delete")
+    thief.write("state/identity", "02:00:00:12:34:56\n")
+    thief.start()
+    holds_for("the thief's solitude", lambda: late.number("routers") <= 2, 40)
+
+
+def test_a_district_that_has_lost_the_sent_key_says_so_until_it_is_sent_another(net: Network) -> None:
+    desk, thief = routers = net.line(2)
+    operator = Operator(desk)
+    operator.start_and_enrol(net, *routers)
+    thief.stop()
+    revoke(operator, thief, desk)
+    assert "lacks the sent key" not in faults(desk)
+    desk.stop()
+    (desk.folder / "state/keys").unlink()
+    desk.start()
+    assert "lacks the sent key" in faults(desk)
+    operator.enrol(1, desk.ctl("status")["id"][:6])
+    operator.signs("revoke", thief.name)
+    wait_for("no fault", lambda: not faults(desk))

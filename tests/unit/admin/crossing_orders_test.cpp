@@ -145,6 +145,27 @@ TEST(CrossingOrders, AnAdmissionFollowsAnEndingThroughAnOrderWithNoStamp) {
   EXPECT_EQ(minutes_left(back), 120);
 }
 
+TEST(CrossingOrders, OfABanAndAnUnbanOfTwoErasTheLaterWinsWhicheverClockIsAhead) {
+  for (const Duration wall : {24h, 48h, 72h}) {
+    for (const bool ban_is_later : {false, true}) {
+      LoneSet west(1);
+      LoneSet east(3);
+      west.set.consult_wall_clock(wall, false);
+      east.set.consult_wall_clock(48h, false);
+      records::ban(east.set, visitor(1), "");
+      for (const bool bans : {!ban_is_later, ban_is_later}) {
+        bans ? records::ban(west.set, visitor(1), "") : records::unban(east.set, visitor(1));
+        for (LoneSet* side : {&west, &east}) side->run(10s);
+      }
+      meet(west, east);
+      for (LoneSet* side : {&west, &east}) {
+        void_pardoned_bans(side->set);
+        EXPECT_EQ(banned_phones(side->set).contains(visitor(1)), ban_is_later);
+      }
+    }
+  }
+}
+
 records::Record plain_form_at(const LoneSet& router) {
   return in_form(records::Form::plain, router.set.find(records::admission_of(visitor(1))).value());
 }
@@ -293,6 +314,21 @@ TEST(RevokedOrders, TheyAreUndoneOnADiskThatHadNoTimeToSaveThat) {
     EXPECT_EQ(minutes_left(restarted), 120) << revoked;
     if (const auto write = file.next_write()) carry_out(*write, disk);
   }
+}
+
+TEST(RevokedOrders, TheyAreUndoneByARouterThatHearsOnlyOfTheRecovery) {
+  LoneSet away(uint64_t{1} << 40);
+  LoneSet thief(uint64_t{5} << 40);
+  LoneSet recovered(uint64_t{5} << 40);
+  admit(thief.set, visitor(1), 5h);
+  away.hear(thief);
+  recovered.set.merge(records::member_record(5, {.recoveries = 1}, 2));
+  admit(recovered.set, visitor(2), 1h);
+  away.hear(recovered);
+  EXPECT_FALSE(admitted(away));
+  EXPECT_EQ(minutes_left(away, 2), 60);
+  away.set.merge(records::member_record(5, {.revoked = true, .recoveries = 1}, 3));
+  EXPECT_EQ(minutes_left(away, 2), 0);
 }
 
 TEST(RevokedOrders, WhatWasPutBackEndsWhenItsGiverIsRevokedToo) {

@@ -23,7 +23,8 @@ TEST(OrdersExpectedToFail, NoOldDiskRevivesABanWhoseLiftingIsForgotten) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(banned_phones(desk.set).empty()), "banned_phones");
 }
 
-TEST(OrdersExpectedToFail, AnUnbanAfterABlackoutBeatsAnEarlierBanBeyondTheSplit) {
+// No router may void a ban by itself there.
+TEST(OrdersExpectedToFail, ASignedUnbanAfterABlackoutBeatsAnEarlierBanBeyondTheSplit) {
   LoneSet west(1);
   LoneSet east(3);
   for (LoneSet* side : {&west, &east}) {
