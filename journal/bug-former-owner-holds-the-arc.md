@@ -8,7 +8,9 @@
 | A lease was tentative 2 s after the tenth router resumed. | A merge counts for 2 s from the route's return, which is a little later. | Each request waits up to 0.5 s for the merge to end. | `tenth-router-resumes` |
 | A lease was tentative as ten routers became ready. | The first to be ready gave up as soon as another said that it was not. | It asks again for 0.3 s. | `cut-while-ten-routers-start` |
 
-Each holds on 40 seeds.
+Each holds on 40 seeds. So does `lone-router-meets-a-split-district`, which failed on 15 of 20: a stale route made the former owner count as having been in reach. A route that lasts under 2 s no longer does.
+
+A DISCOVER in the last 2 s of a firm lease got a tentative one in a small fragment. Now only the last second does (`discover-just-before-a-firm-lease-ends`).
 
 **Why this does not bring [two stand-ins](bug-two-stand-ins-for-one-arc.md) back.** There, routers that had been in reach seemed absent behind slow links. Here the other router has never been in reach in this run, and only the arc's owner draws.
 
@@ -16,5 +18,6 @@ Each holds on 40 seeds.
 
 **What is left, with hints.**
 
-- `side-of-a-split-uses-up-its-share` waits for the 3 minutes that keep one fragment from granting twice. `lone-router-meets-a-split-district` still fails on 15 seeds of 20. In the one that was traced, a stale route to the former owner made it count as having been in reach.
+- `side-of-a-split-uses-up-its-share` waits for the 3 minutes that keep one fragment from granting twice.
+- In `loans-lost-on-a-one-way-link`, by reading, the last addresses are on loan to a router beyond the cut, which may have used them.
 - In `named-address-while-a-former-owner-counts`, the router's 10 s begin at the route's return, and the check's at the start.

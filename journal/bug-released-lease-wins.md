@@ -12,3 +12,6 @@ The address stays taken, so a RELEASE that is read late frees nothing. The phone
 **What failed.** The ending was at first a plain revocation. A disk can publish it before the claim that replaces it, and the explorer then saw a lease revoked with no rival. It now has a stamp that marks it, and is not reported.
 
 **Cost.** Two records in the flood and in memory for each RELEASE. `leases` shows a released lease as tentative. A phone with 32 records leaves its lease as it is.
+
+**Open.** The record's tester (a model) showed that a released claim still bars a phone which walks in from across a split, with a lease that is unknown here (`AReleasedLeaseBarsNoPhoneFromAcrossASplit`).
+To serve it would let any station that names the address take it, though the RELEASE may have been read late. No fix was tried.

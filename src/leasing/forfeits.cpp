@@ -1,5 +1,6 @@
 #include "leasing/forfeits.hpp"
 
+#include "base/chore.hpp"
 #include "ownership/endings.hpp"
 
 namespace tidemesh::leasing {
@@ -9,6 +10,10 @@ using table::Claim;
 void Forfeits::on_request(const access::LeaseRequest& request) {
   if (!request.by_dhcp() || !request.has_no_lease()) return;
   began_afresh_[request.phone] = context_.now - request.waited;
+  // No lease from before then is left.
+  const Duration lease = context_.settings.lease;
+  if (take_chore(context_.now, prune_at_, lease / 4))
+    std::erase_if(began_afresh_, [&](const auto& entry) { return entry.second < context_.now - lease; });
   if (began_afresh_.size() <= kMaxPhones) return;
   // Many go at once, or each phone of a crowd would cost a search.
   Time oldest = context_.now;

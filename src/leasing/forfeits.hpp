@@ -29,6 +29,7 @@ class Forfeits {
   ownership::Environment& env_;
   std::map<Mac, Time> began_afresh_;  // at most kMaxPhones; the oldest go first
   std::set<Ipv4> waiting_;            // at most kMaxWaiting, until the table has finished its merge
+  Time prune_at_ = context_.now;
   Timer timer_;
 };
 

@@ -98,7 +98,10 @@ void TableCopy::on_claim_merged(const Claim& record) {
 
 void TableCopy::write_soon() {
   if (write_timer_.due() != kNever) return;
-  const Time due = std::max(context_.now + kGather, pages_.ready_at(context_.now, 1));
+  // The first change after a quiet spell waits for no others.
+  const bool rested =
+      pages_.available(context_.now) >= pages_.burst() && file_->state() != TableFile::State::busy;
+  const Time due = std::max(context_.now + (rested ? 0s : kGather), pages_.ready_at(context_.now, 1));
   write_timer_.set(context_.timers, due, [this] { write(); });
 }
 

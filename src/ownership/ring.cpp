@@ -140,8 +140,11 @@ std::optional<Time> Ring::shared_since(Ipv4 address) const {
 bool Ring::shared_with_strangers(Ipv4 address) const {
   const auto stranger = [&](const FormerOwner& former) {
     if (!former.had(address.value - first_.value, true)) return true;
-    return former.of_own_arc && std::ranges::all_of(seats_of(former.hardware),
-                                                    [](const Seat& seat) { return seat.came == kNever; });
+    // A route that is withdrawn at once was stale when it came.
+    const auto never_reached = [](const Seat& seat) {
+      return seat.came == kNever || seat.left < seat.came + kAbsentAfter;
+    };
+    return former.of_own_arc && std::ranges::all_of(seats_of(former.hardware), never_reached);
   };
   return owner(address) == self_ && shared_since(address) && std::ranges::all_of(former_, stranger);
 }

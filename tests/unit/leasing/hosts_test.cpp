@@ -128,6 +128,16 @@ TEST_F(TenRouters, RememberEveryRenewalOfACrowdThroughAPowerCut) {
   EXPECT_EQ(renewed(), 800);
 }
 
+TEST_F(TenRouters, RememberALeaseThatHasJustComeAfterAQuietSpell) {
+  join(1, address(100), 0);
+  run(10s);
+  const Phone& guest = join(2, address(101), 0);
+  const auto known = [&] { return !posts[9].router->leases(guest.mac).empty(); };
+  ASSERT_TRUE(run_until(1s, known));
+  black_out_the_last_alone();
+  EXPECT_TRUE(known());
+}
+
 using LeasesExpectedToFail = TenRouters;
 
 TEST_F(LeasesExpectedToFail, ASideRemembersALeaseThatItHadNoTimeToWrite) {

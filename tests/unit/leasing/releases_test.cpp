@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/roaming/street.hpp"
 
 namespace tidemesh::roaming::test {
@@ -111,6 +113,22 @@ TEST_F(Releases, TheAddressStaysTakenThroughABlackout) {
   cut_power();
   run(10s);
   EXPECT_TRUE(holds(guest));
+}
+
+using ReleasesExpectedToFail = Releases;
+
+TEST_F(ReleasesExpectedToFail, AReleasedLeaseBarsNoPhoneFromAcrossASplit) {
+  cut(7);
+  run(6s);
+  Phone& walker = join(1, address(500), 0);
+  Phone& gone = join(2, walker.address, 9);
+  release(gone);
+  gone.awake = false;
+  run(12s);
+  roam(walker, 8);
+  run(3s);
+  const bool served = hosts(8, walker);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(served), "served");
 }
 
 using Declines = Releases;
