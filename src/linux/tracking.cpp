@@ -78,7 +78,9 @@ void Tracking::recall_holders() {
     Page page{};
     if (pread(file_.get(), &page, sizeof page, place_of(pool_.at(first))) <= 0) return;
     for (uint32_t i = 0; i < page.size() && first + i < pool_.size(); ++i) {
-      if (page[i].tag != 0) set_end(pool_.at(first + i), now() + quiet_);
+      if (page[i].tag == 0) continue;
+      set_end(pool_.at(first + i), now() + quiet_);
+      in_doubt_.try_emplace(pool_.at(first + i));
     }
   }
 }
@@ -97,13 +99,16 @@ Time Tracking::poll(Time now, const Router& router) {
     const auto [address, seen] = *in_doubt_.begin();
     in_doubt_.erase(in_doubt_.begin());
     const bool leased = date_lease(now, router, address);
+    if (!leased && programs_.lease_ends()[pool_.index(address)] != 0) overdue_.watch(now, address);
     if (!leased && seen) set_end(address, now + lease_);  // its lease may be beyond a split
     if (const auto holder = leased || seen ? router.holder(address) : std::nullopt) review(address, *holder);
+    if (leased && !changing_hands_.contains(address)) overdue_.forget(address);
   }
   publish(programs_.tables().holders_reviewed, second_of(now));
   if (std::exchange(saved_.kept_until, second_of(now)) != second_of(now)) {
     write_at(file_, 0, saved_);
     if (ready_) find_lapses(now, router);
+    overdue_.poll(now);
   }
   if (ready_ && now >= next_mending_ && !worker_.busy()) mend_closings();
   if (now >= not_before_ && !worker_.busy()) sweep(now);
@@ -178,7 +183,7 @@ void Tracking::pass_on(Ipv4 address, Holder holder) {
   awaited_ |= holder.tag != 0 || changing_hands_.size() > bpf::kWithheld / 2;
 }
 
-// A new holder's first packets outrun its lease, so the last one's connections must be gone before it comes.
+// A new holder's first packets outrun its lease, so the last one's connections had best be gone before.
 void Tracking::find_lapses(Time now, const Router& router) {
   const StatusView status = router.status();
   const bool split = 10 * status.routers < 9 * status.known_routers;
@@ -195,6 +200,7 @@ void Tracking::find_lapses(Time now, const Router& router) {
     if (now < unsettled_until_ ||
         std::ranges::any_of(forwarding_.flows(FlowSide::let_out, address), in_use)) {
       set_end(address, now + quiet_);
+      overdue_.watch(now, address);
     } else {
       publish(ends[index], 0);
       pass_on(address, {});
@@ -207,7 +213,9 @@ void Tracking::sweep(Time now) {
   if (nearly_full_ && now >= next_culling_) unwanted.share = share_;
   const bool routine = !changing_hands_.empty() && now >= next_routine_;
   if (!std::exchange(awaited_, false) && !routine && !unwanted.share && lost_addresses_.empty()) return;
-  for (const auto& [address, holder] : changing_hands_) unwanted.phones.insert(address);
+  for (const auto& [address, holder] : changing_hands_)
+    unwanted.phones[address] =
+        holder.tag != 0 ? overdue_.flows_of_new_holder(address, holder.phone) : std::vector<uint32_t>();
   worker_.start([this, unwanted] { forget_connections(pool_, unwanted); },
                 [this, unwanted, began = now](const std::string& error) {
                   if (!error.empty()) {
@@ -229,7 +237,8 @@ void Tracking::on_swept(const Unwanted& swept) {
     lost_addresses_.erase(address);
   }
   write_at(file_, 0, saved_);
-  for (const Ipv4 address : swept.phones) {
+  for (const auto& [address, spared] : swept.phones) {
+    overdue_.forget(address);
     write_at(file_, place_of(address), changing_hands_.extract(address).mapped());
     programs_.set_withheld(pool_.index(address), false);
   }

@@ -7,6 +7,7 @@
 #include "linux/kernel/kernel.hpp"
 #include "linux/kernel/sysctls.hpp"
 #include "linux/kernel/tracked_flows.hpp"
+#include "linux/overdue.hpp"
 #include "router/router.hpp"
 
 namespace tidemesh::os {
@@ -71,6 +72,7 @@ class Tracking {
   std::map<Ipv4, bool> in_doubt_;  // and whether a phone has been seen with it; the pool bounds it
   std::map<Ipv4, Holder> changing_hands_;  // to these, or to nobody; bpf::kWithheld at most
   bool awaited_ = false;                   // by one of those
+  Overdue overdue_{forwarding_};
   bool split_ = false;
   Time not_before_;
   Time next_routine_;     // sweep

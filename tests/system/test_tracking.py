@@ -9,8 +9,9 @@ import pytest
 
 from rig import Capture, Network, Node, Router, holds_for, wait_for
 from rig.border import SERVER, SERVER6, wait_for_state
-from rig.providers import connect
+from rig.providers import Call, connect
 from rig.router import BUILD
+from rig.waiting import repeating
 from test_beside_other_settings import ip
 from test_border import PUBLIC
 from test_border_firewall import on_both_kernels, online_phone
@@ -189,6 +190,31 @@ def test_an_address_that_changed_hands_under_the_last_release_keeps_its_connecti
         second.wait_to_ping(SERVER)
         far.send(b"news")
         assert near.recv(9) == b"news"
+
+
+@pytest.mark.long
+def test_a_next_holder_keeps_its_first_connection_though_packets_still_came_for_the_last(net: Network) -> None:
+    server, border, lamp = district(net, lease_s=16)
+    first, second = online_phone(net, border, lamp), net.phone("second", lamp)
+    with contextlib.closing(Call(server, SERVER, first)) as call, server.socket(kind=socket.SOCK_DGRAM) as sender:
+        own, public = call.far.getsockname(), call.far.getpeername()
+        call.far.close()  # a connected socket would stop at an ICMP error
+        sender.bind(own)
+        with repeating(lambda: sender.sendto(b"for the first", public), 0.2):
+            first.leave()
+            wait_for("the lease to end", lambda: not any(router.ctl("leases") for router in [border, lamp]), 120)
+            holds_for("the address is free", lambda: not border.ctl("leases"), 2)
+            with border.paused():
+                second.claim(first.address, lamp)
+                assert second.lease(renew=True, wish=first.address) == first.address
+                near, far = connect(server, SERVER, second)
+            with near, far:
+                wait_for("the border to know", lambda: bool(border.ctl("leases")))
+                second.wait_to_ping(SERVER)
+                frames = Capture(second)
+                far.send(b"news")
+                assert near.recv(9) == b"news"
+                holds_for("nothing else arrives", lambda: not frames.received(b"for the first"), 1)
 
 
 @pytest.mark.long

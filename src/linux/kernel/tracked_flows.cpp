@@ -161,8 +161,11 @@ Servers read_servers(const Pool& pool, bool v4, const std::function<bool(const P
 }
 
 void forget_connections(const Pool& pool, const Unwanted& unwanted) {
-  const auto is_unwanted = [&](std::optional<Ipv4> phone) {
-    return phone && unwanted.phones.contains(*phone);
+  const auto is_unwanted = [&](const Attributes& tuple) {
+    const std::optional<PhonesFlow> flow = flow_of(pool, tuple);
+    const auto spared = flow ? unwanted.phones.find(flow->phone) : unwanted.phones.end();
+    return spared != unwanted.phones.end() &&
+           std::ranges::count(spared->second, flow.value().fingerprint) == 0;
   };
   std::map<Ipv4, size_t> counts;  // the pool bounds it
   Netlink deleter(0, NETLINK_NETFILTER);
@@ -173,7 +176,8 @@ void forget_connections(const Pool& pool, const Unwanted& unwanted) {
         translated && unwanted.public_addresses.contains({Reader(answers.bytes(CTA_IP_V4_DST)).u32()});
     const std::optional<Ipv4> caller = sender_of(pool, entry.nested(CTA_TUPLE_ORIG).nested(CTA_TUPLE_IP));
     const bool excess = caller && unwanted.share && ++counts[*caller] > *unwanted.share;
-    if (!stale && !excess && !is_unwanted(caller) && (translated || !is_unwanted(sender_of(pool, answers))))
+    if (!stale && !excess && !is_unwanted(entry.nested(CTA_TUPLE_ORIG)) &&
+        (translated || !is_unwanted(entry.nested(CTA_TUPLE_REPLY))))
       return;
     change_entry(deleter, request_about(kDelete, header, entry));
   };
