@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from rig import Network, Phone, wait_for
+from rig import Capture, Network, Phone, wait_for
 from rig.border import SERVER
 from rig.providers import Providers, connect
 
@@ -83,6 +83,30 @@ def test_a_connection_takes_the_exit_whose_syn_ack_the_phone_took(net: Network) 
         far, caller = listener.accept()
         with far:
             assert caller[0] == district.public_address(first) and passes(near, far)
+
+
+def test_a_border_knows_after_its_restart_which_syn_ack_it_sent(net: Network) -> None:
+    district = Providers(net)
+    phone, server, border = district.start(), district.server, district.borders[0]
+
+    def acknowledge(rule: str) -> None:
+        phone.run("nft -f -", stdin="flush ruleset\ntable ip other { chain out { type filter hook output priority 0; "
+                  f"tcp flags & syn == 0 tcp dport 443 {rule}; }}; }}")
+
+    with server.socket() as listener, phone.socket() as near:
+        listener.bind((SERVER, 443))
+        listener.listen()
+        acknowledge("drop")
+        near.settimeout(10)
+        near.connect((SERVER, 443))
+        border.stop()
+        net.start(border)
+        district.wait_for_exit(phone, border)
+        frames = Capture(server, border.name)
+        acknowledge("tcp ackseq set tcp ackseq ^ 0x40000000")  # as if it had taken another border's
+        near.send(b"by the wrong border")
+        wait_for("a refusal", lambda: district.lamps[0].ctl("counters").get("exits.refusals"))
+        assert not frames.received(b"by the wrong border")
 
 
 def test_more_connections_than_a_set_holds_outlive_their_router(net: Network) -> None:

@@ -24,7 +24,8 @@ struct HubHeader {
 struct PageQuestion {
   __u32 owner;
   __u32 page;
-  enum : __u32 { flows, ends, found } wants;
+  // A `gate` takes the place of the ConnectionKey that follows the header.
+  enum : __u32 { flows, ends, found, gate } wants;
 };
 
 }  // namespace tidemesh::bpf

@@ -198,8 +198,15 @@ INLINE int hand_over_flows(__sk_buff* frame) {
     question.wants = PageQuestion::found;
     store(frame, 0, question);
   };
-  question.wants == PageQuestion::ends ? give(find_page<PageEnds>(&tcp_ends, key))
-                                       : give(find_page(&hosted_flows, key));
+  if (question.wants == PageQuestion::gate) {
+    ConnectionKey connection{};
+    load(frame, ETH_HLEN, connection);
+    give(lookup<Gate>(&gates, &connection));
+  } else if (question.wants == PageQuestion::ends) {
+    give(find_page<PageEnds>(&tcp_ends, key));
+  } else {
+    give(find_page(&hosted_flows, key));
+  }
   return helper<BPF_FUNC_redirect>(tables.hub, __u64{BPF_F_INGRESS});
 }
 

@@ -48,6 +48,7 @@ KernelFlows::KernelFlows(Programs& programs, const std::optional<Preserved>& las
 
 void KernelFlows::catch_up_with_last_flows() {
   add_last_flows();
+  if (last_ && let_out_for_) take_last_gates(*let_out_for_);
   last_.reset();
   last_hosted_ = {};
 }
@@ -70,8 +71,18 @@ void KernelFlows::add_last_flows() {
   }
 }
 
+void KernelFlows::take_last_gates(const Pool& pool) try {
+  for (const auto& [phone, ends] : read_handshakes(pool, 2 * size_t{bpf::kGates})) {
+    const bpf::ConnectionKey key{phone.value, ends.peer.value, ends.ports};
+    if (const auto gate = last_.value().gate_of(key)) put_entry(programs_.gates(), &key, &*gate);
+  }
+} catch (const std::system_error& error) {
+  log("cannot list the connections that are opening: {}", error.what());
+}
+
 // Without them, only a flow whose router has lost it too is harmed.
 void KernelFlows::let_out_tracked_flows(const Pool& pool) {
+  let_out_for_ = pool;
   std::map<Ipv4, bpf::FlowSet> sets;
   const uint32_t beat = bpf::FlowSet::beat_of(flow_clock());
   try {

@@ -34,6 +34,7 @@ class KernelFlows : public bpf::FlowStore {
   bool edit(std::span<const bpf::Edit> edits) final;
   __u64 flow_clock() const final;
   void add_last_flows();
+  void take_last_gates(const Pool& pool);
   void erase(bpf::Shelf shelf, bpf::PageKey key);
 
   Programs& programs_;
@@ -41,6 +42,7 @@ class KernelFlows : public bpf::FlowStore {
   ConnectionFinder tracker_;
   std::optional<LastFlows> last_;
   std::vector<Ipv4> last_hosted_;
+  std::optional<Pool> let_out_for_;  // at a border
   uint64_t bytes_taken_ = 0;
 };
 

@@ -28,6 +28,7 @@ bool LastFlows::ask(bpf::PageQuestion question, Content& content) {
   const uint16_t type = htons(bpf::kFlowsOfPhone);
   std::memcpy(frame.data(), &question, sizeof question);
   std::memcpy(&frame[sizeof question], &type, sizeof type);
+  std::memcpy(&frame[ETH_HLEN], &content, sizeof content);
   pollfd answer{.fd = socket_.get(), .events = POLLIN};
   if (!socket_ || send(socket_.get(), frame.data(), frame.size(), 0) < 0 ||
       poll(&answer, 1, kLongestWaitMs) != 1 ||
@@ -51,6 +52,12 @@ std::vector<bpf::FlowStore::Page> LastFlows::of(Ipv4 owner) {
   }
   if (!socket_) pages.clear();
   return pages;
+}
+
+std::optional<bpf::Gate> LastFlows::gate_of(bpf::ConnectionKey connection) {
+  auto words = std::bit_cast<std::array<__u32, 3>>(connection);
+  if (!ask({.wants = bpf::PageQuestion::gate}, words)) return std::nullopt;
+  return bpf::Gate{words[0], words[1]};
 }
 
 }  // namespace tidemesh::os

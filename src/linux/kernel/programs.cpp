@@ -120,6 +120,7 @@ Programs::Programs(const Pool& pool, bool border) {
   own_addresses_ = map("own_addresses");
   networks_ = map("networks");
   network_exits_ = map("network_exits");
+  gates_ = map("gates");
   more_routers_ = map("more_routers");
   places_ = map("places");
   bans_ = map("bans");

@@ -27,6 +27,7 @@ class Programs {
 
   const Fd& access_filter() const { return copy_access_.fd; }
   const Fd& alerts() const { return alerts_; }
+  const Fd& gates() const { return gates_; }
   const Fd& shelf(bpf::Shelf which) const { return shelves_.at(static_cast<size_t>(which)); }
   const Fd& flow_editor() const { return edit_flows_.fd; }
   const Fd& delivery_filter() const { return copy_delivered_.fd; }
@@ -80,6 +81,7 @@ class Programs {
   Fd own_addresses_;
   Fd networks_;
   Fd network_exits_;
+  Fd gates_;
   Fd more_routers_;
   Fd places_;
   Fd bans_;

@@ -1,28 +1,14 @@
 #include "linux/kernel/tracked_flows.hpp"
 
-#include <linux/netfilter/nf_conntrack_common.h>
-#include <linux/netfilter/nf_conntrack_tcp.h>
-#include <linux/netfilter/nfnetlink.h>
-#include <linux/netfilter/nfnetlink_conntrack.h>
-#include <netinet/in.h>
-
 #include "linux/bpf/flows.hpp"
-#include "linux/kernel/netlink.hpp"
 #include "linux/kernel/sysctls.hpp"
+#include "linux/kernel/tracked_entry.hpp"
 
 namespace tidemesh::os {
 namespace {
 
-constexpr uint16_t kList = NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_GET;
-constexpr uint16_t kDelete = NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_DELETE;
-constexpr uint16_t kChange = NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_NEW;
-
 constexpr uint16_t kDns = 53;
 constexpr uint32_t kHalfClosedSeconds = 7200;
-
-uint8_t tcp_state(const Attributes& entry) {
-  return entry.nested(CTA_PROTOINFO).nested(CTA_PROTOINFO_TCP).get<uint8_t>(CTA_PROTOINFO_TCP_STATE);
-}
 
 // The kernel tells only how many seconds an entry has left. It starts from two hours while data are
 // unacknowledged, and otherwise from `full`, which is days.
@@ -91,7 +77,7 @@ void read_tracked_flows(const Pool& pool, const std::function<void(Ipv4 phone, u
     if (flow && (Flow{flow->fingerprint}.tcp() ? is_live_tcp(entry, full) : flow->far_port != kDns))
       each(flow->phone, flow->fingerprint);
   };
-  Netlink(0, NETLINK_NETFILTER).dump<nfgenmsg>(kList, on_entry);
+  Netlink(0, NETLINK_NETFILTER).dump<nfgenmsg>(kGetTracked, on_entry);
 }
 
 void keep_half_closed(const Pool& pool, const IsHalfClosed& is_half_closed) {
@@ -103,15 +89,28 @@ void keep_half_closed(const Pool& pool, const IsHalfClosed& is_half_closed) {
   const auto on_entry = [&](const nfgenmsg& header, const Attributes& entry) {
     if (tcp_state(entry) != TCP_CONNTRACK_TIME_WAIT) return;
     if (!is_so(entry.nested(CTA_TUPLE_ORIG)) && !is_so(entry.nested(CTA_TUPLE_REPLY))) return;
-    const auto state = [](Request& out) {
-      out.number<uint8_t>(CTA_PROTOINFO_TCP_STATE, TCP_CONNTRACK_CLOSE_WAIT);
-    };
-    change_entry(changer,
-                 request_about(kChange, header, entry)
-                     .number(CTA_TIMEOUT, htonl(kHalfClosedSeconds))
-                     .nest(CTA_PROTOINFO, [&](Request& out) { out.nest(CTA_PROTOINFO_TCP, state); }));
+    Request request =
+        request_about(kSetTracked, header, entry).number(CTA_TIMEOUT, htonl(kHalfClosedSeconds));
+    change_entry(changer, add_tcp_state(request, TCP_CONNTRACK_CLOSE_WAIT));
   };
-  Netlink(0, NETLINK_NETFILTER).dump<nfgenmsg>(kList, on_entry);
+  Netlink(0, NETLINK_NETFILTER).dump<nfgenmsg>(kGetTracked, on_entry);
+}
+
+std::vector<TcpConnection> read_handshakes(const Pool& pool, size_t most) {
+  std::vector<TcpConnection> found;
+  const auto on_entry = [&](const nfgenmsg&, const Attributes& entry) {
+    if (found.size() == most) return;
+    if (tcp_state(entry) != TCP_CONNTRACK_SYN_SENT && tcp_state(entry) != TCP_CONNTRACK_SYN_RECV) return;
+    const Attributes first = entry.nested(CTA_TUPLE_ORIG);
+    const Tuple tuple = Tuple::in(first);
+    found.push_back(
+        {sender_of(pool, first.nested(CTA_TUPLE_IP)).value_or(tuple.from), {tuple.to, tuple.ports}});
+  };
+  Request unassured(kGetTracked, NLM_F_DUMP, nfgenmsg{.nfgen_family = AF_INET});
+  unassured.number(CTA_STATUS, 0U).number(CTA_STATUS_MASK, htonl(IPS_ASSURED));
+  const int error = Netlink(0, NETLINK_NETFILTER).query<nfgenmsg>(unassured, on_entry);
+  if (error != 0 && error != EINTR) fail(error, "the kernel refused");
+  return found;
 }
 
 Servers read_servers(const Pool& pool, bool v4, const std::function<bool(const Prefix&)>& suits) {
@@ -142,7 +141,8 @@ Servers read_servers(const Pool& pool, bool v4, const std::function<bool(const P
       add_to(closed);
     }
   };
-  Netlink(0, NETLINK_NETFILTER).dump<nfgenmsg>(kList, on_entry, {.nfgen_family = family_of({.v4 = v4})});
+  Netlink(0, NETLINK_NETFILTER)
+      .dump<nfgenmsg>(kGetTracked, on_entry, {.nfgen_family = family_of({.v4 = v4})});
   Servers servers;
   const auto take_one = [&](Ports& from) {
     const bool can = !from.empty() && servers.ports.size() < Servers::kMost;
@@ -179,9 +179,9 @@ void forget_connections(const Pool& pool, const Unwanted& unwanted) {
     if (!stale && !excess && !is_unwanted(entry.nested(CTA_TUPLE_ORIG)) &&
         (translated || !is_unwanted(entry.nested(CTA_TUPLE_REPLY))))
       return;
-    change_entry(deleter, request_about(kDelete, header, entry));
+    change_entry(deleter, request_about(kDeleteTracked, header, entry));
   };
-  Netlink(0, NETLINK_NETFILTER).dump<nfgenmsg>(kList, on_entry);
+  Netlink(0, NETLINK_NETFILTER).dump<nfgenmsg>(kGetTracked, on_entry);
 }
 
 }  // namespace tidemesh::os

@@ -18,6 +18,9 @@ void read_tracked_flows(const Pool& pool, const std::function<void(Ipv4 phone, u
 using IsHalfClosed = std::function<bool(Ipv4 phone, uint32_t fingerprint)>;
 void keep_half_closed(const Pool& pool, const IsHalfClosed& is_half_closed);
 
+// The connections in IPv4 that are still opening. Throws if the kernel cannot list them.
+std::vector<TcpConnection> read_handshakes(const Pool& pool, size_t most);
+
 // Hosts that have taken a phone's TCP connection.
 struct Servers {
   static constexpr size_t kMost = 16;
