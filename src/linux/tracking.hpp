@@ -5,8 +5,8 @@
 #include "linux/far_hosts.hpp"
 #include "linux/io/worker.hpp"
 #include "linux/kernel/kernel.hpp"
+#include "linux/kernel/masqueraded.hpp"
 #include "linux/kernel/sysctls.hpp"
-#include "linux/kernel/tracked_flows.hpp"
 #include "linux/overdue.hpp"
 #include "router/router.hpp"
 
@@ -22,6 +22,7 @@ class Tracking {
   void configure(const Settings& settings);
   // They are `final` once the uplink is routed and translates without the others, which may else come back.
   void set_public_addresses(const std::set<Prefix>& addresses, bool final);
+  void on_uplink_down() { blinked_ = true; }
   bool has_translated_to(Ipv4 address) const {
     return std::ranges::count(saved_.public_addresses, address) != 0;
   }
@@ -45,6 +46,7 @@ class Tracking {
     std::array<uint16_t, 2> answered{};
     std::array<Ipv4, 62> public_addresses{};
     std::array<FarHosts::Saved, 2> far_hosts{};
+    uint32_t none_masqueraded = 0;
   };
 
   off_t place_of(Ipv4 address) const;
@@ -57,7 +59,8 @@ class Tracking {
   void find_lapses(Time now, const Router& router);
   void sweep(Time now);
   void on_swept(const Unwanted& swept);
-  void mend_closings();
+  void look_through_table();
+  void restore_masqueraded();
   void measure_table();
 
   Programs& programs_;
@@ -84,7 +87,9 @@ class Tracking {
   Time next_culling_;
   bool nearly_full_ = false;
   uint16_t epoch_ = 0;
-  Worker worker_;  // last, since its jobs use the rest
+  bool blinked_ = false;
+  Masqueraded masqueraded_;  // for the worker's jobs
+  Worker worker_;            // last, since its jobs use the rest
 };
 
 }  // namespace tidemesh::os

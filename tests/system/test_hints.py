@@ -105,7 +105,7 @@ def test_a_border_knows_after_its_restart_which_syn_ack_it_sent(net: Network) ->
         frames = Capture(server, border.name)
         acknowledge("tcp ackseq set tcp ackseq ^ 0x40000000")  # as if it had taken another border's
         near.send(b"by the wrong border")
-        wait_for("a refusal", lambda: district.lamps[0].ctl("counters").get("exits.refusals"))
+        wait_for("a refusal", lambda: district.lamps[0].number("exits.refusals"))
         assert not frames.received(b"by the wrong border")
 
 

@@ -1,15 +1,13 @@
-"""Known issues of a border's connections, and of what gets past the guards."""
+"""Known issues of what gets past the guards."""
 
 import os
 
 import pytest
 
-from rig import Capture, Network, holds_for, wait_for
+from rig import Capture, Network, holds_for
 from rig.open_bug import open_bug, the_bug
 from rig.packets import udp_packet
 from rig.wifi import Town
-from test_tracking import news_after_a_blink
-from test_update_from_last_release import OLD
 
 # Outside the emulated machine, a test marked `radio` passes if it failed as expected inside.
 EMULATED = "TIDEMESH_EMULATED" in os.environ
@@ -33,10 +31,3 @@ def test_stations_are_kept_apart_by_a_hostapd_that_starts_while_no_daemon_runs(n
 
     with the_bug():
         holds_for("no frame passes", is_spared, 10)
-
-
-@pytest.mark.skipif(not (OLD / "tidemeshd").exists(), reason="tests/last-release has not built it")
-@open_bug("0.5.0 masquerades, so its connections end with the address")
-def test_a_connection_that_began_under_the_last_release_outlasts_a_blink_of_the_uplink(net: Network) -> None:
-    with news_after_a_blink(net, OLD) as frames, the_bug():
-        wait_for("the news", lambda: frames.received(b"news"), 3)

@@ -49,7 +49,7 @@ def test_a_connection_outlasts_the_loss_and_return_of_the_uplinks_address(net: N
 
 
 @contextlib.contextmanager
-def news_after_a_blink(net: Network, first: Path) -> Iterator[Capture]:
+def news_after_a_blink(net: Network, first: Path, loss: str = "-4 address flush dev wan0") -> Iterator[Capture]:
     """The connection begins once the daemon of the `first` build has stopped."""
     server, border, lamp = district(net)
     ip(server, f"address add {WEB} dev lo")
@@ -71,10 +71,10 @@ def news_after_a_blink(net: Network, first: Path) -> Iterator[Capture]:
         wait_for_state(border)
         far.send(b"old")
         assert near.recv(9) == b"old"
-        ip(border, "-4 address flush dev wan0")
+        ip(border, loss)
         border.daemon.wait_for_output("has failed for IPv4")
-        ip(border, *configure)
-        wait_for_state(border)
+        ip(border, "-4 address flush dev wan0", "link set wan0 up", *configure)
+        phone.wait_to_ping(WEB)
         frames = Capture(phone)
         far.send(b"news")
         yield frames
@@ -83,6 +83,14 @@ def news_after_a_blink(net: Network, first: Path) -> Iterator[Capture]:
 def test_a_connection_that_began_while_no_daemon_ran_outlasts_a_blink_of_the_uplink(net: Network) -> None:
     with news_after_a_blink(net, BUILD) as frames:
         wait_for("the news", lambda: frames.received(b"news"))
+
+
+@pytest.mark.skipif(not (OLD / "tidemeshd").exists(), reason="tests/last-release has not built it")
+@pytest.mark.parametrize("loss", ["-4 address flush dev wan0", "link set wan0 down"], ids=["address", "link"])
+def test_a_connection_that_began_under_the_last_release_outlasts_a_blink_of_the_uplink(
+        net: Network, loss: str) -> None:
+    with news_after_a_blink(net, OLD, loss) as frames:
+        wait_for("the news", lambda: frames.received(b"news"), 3)
 
 
 @pytest.mark.radio  # since the newest kernels have no such limit
@@ -195,7 +203,7 @@ def test_an_address_that_changed_hands_under_the_last_release_keeps_its_connecti
 @pytest.mark.long
 def test_a_next_holder_keeps_its_first_connection_though_packets_still_came_for_the_last(net: Network) -> None:
     server, border, lamp = district(net, lease_s=16)
-    first, second = online_phone(net, border, lamp), net.phone("second", lamp)
+    first = online_phone(net, border, lamp)
     with contextlib.closing(Call(server, SERVER, first)) as call, server.socket(kind=socket.SOCK_DGRAM) as sender:
         own, public = call.far.getsockname(), call.far.getpeername()
         call.far.close()  # a connected socket would stop at an ICMP error
@@ -204,6 +212,7 @@ def test_a_next_holder_keeps_its_first_connection_though_packets_still_came_for_
             first.leave()
             wait_for("the lease to end", lambda: not any(router.ctl("leases") for router in [border, lamp]), 120)
             holds_for("the address is free", lambda: not border.ctl("leases"), 2)
+            second = net.phone("second", lamp)
             with border.paused():
                 second.claim(first.address, lamp)
                 assert second.lease(renew=True, wish=first.address) == first.address

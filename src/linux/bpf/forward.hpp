@@ -149,6 +149,7 @@ INLINE Outcome forward(__sk_buff* frame, Packet& packet, __u8 ttl) {
     }
   }
   if (kEntrance != Entrance::mesh && wraps && !wrap(frame, packet)) return {drop(not_routable)};
+  packet.hide_from_verifier(frame);
   if (ttl != packet.ttl) packet.set_ttl(frame, ETH_HLEN, ttl);
   if (const __u32 slot = detour_of(anchor, packet.wrapping.word)) {
     if (const int verdict = begin_detour(frame, slot, length); verdict != kPass) return {verdict};
