@@ -19,8 +19,7 @@ constexpr Duration kSynRepeated = 2s;
 constexpr Duration kTimeToRefuse = 40s;
 
 std::optional<Prefix> peer_of(const Flow& flow) {
-  if (flow.ends) return Prefix::of(flow.ends->peer, 32);
-  return flow.ends6 ? std::optional(Prefix::of(flow.ends6->peer, 128)) : std::nullopt;
+  return flow.ends ? std::optional(Prefix::of(flow.ends->peer, 32)) : std::nullopt;
 }
 
 }  // namespace

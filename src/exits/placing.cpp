@@ -166,8 +166,7 @@ Time Exits::place_unsure(Guest& guest, std::vector<Flow>& flows) {
     } else if (flow.state == State::open && binds && has_nobody_to_ask(guest)) {
       flow.state = State::waiting;
       guest.strays.push_back(fingerprint);
-    } else if (flow.state == State::open && (flow.v4() || !flow.tcp())) {
-      // The kernel chooses for a connection in IPv6, since only it has seen the peer.
+    } else if (flow.state == State::open) {
       flow.exit = outlook_.best_for(flow);
     }
     guest.broken_off.erase(fingerprint);

@@ -52,7 +52,9 @@ void add_family(NetworkExits& exits, const Borders& borders, bool v4) {
     // The internet may lead to a public network too. A private one's border may only be restarting.
     const bool leads_there = usable(best) || best.upstream.best() == Upstream::down || is_private(network);
     const bool steered = holders.size() < ranked.size() ? leads_there : no_usual_exit;
-    exits[network] = steered ? std::optional(best.exit) : std::nullopt;
+    const auto translates = [&](size_t holder) { return ranked[holder]->translates; };
+    const bool may_reset = v4 && holders.size() > 1 && std::ranges::all_of(holders, translates);
+    exits[network] = steered ? NetworkExit{best.exit, may_reset} : NetworkExit{};
   }
 }
 
@@ -66,10 +68,10 @@ NetworkExits network_exits(const Borders& borders) {
 
 std::optional<ExitId> exit_toward(const NetworkExits& exits, const Prefix& host) {
   std::optional<ExitId> found;
-  for (int longest = -1; const auto& [network, exit] : exits) {
+  for (int longest = -1; const auto& [network, way] : exits) {
     if (!network.contains(host) || network.length <= longest) continue;
     longest = network.length;
-    found = exit;
+    found = way.may_reset ? way.exit : std::nullopt;
   }
   return found;
 }

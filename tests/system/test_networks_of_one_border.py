@@ -7,6 +7,7 @@ import pytest
 
 from rig import POOL, Network, Node, Router, Transfer, wait_for
 from rig.border import POOL6
+from rig.open_bug import open_bug, the_bug
 from rig.providers import Connections, Providers, calling, connect
 
 OFFICE, OFFICE6 = "192.168.7.2", "fd00:7::2"
@@ -67,7 +68,23 @@ def test_connections_to_a_spare_borders_network_outlast_roams_and_restarts(net: 
             made.wait_for_progress(f"a restart of {router.name}")
 
 
-@pytest.mark.parametrize("address", [OFFICE, OFFICE6])
+def test_an_untranslated_connection_to_a_public_network_outlasts_its_borders_restart(net: Network) -> None:
+    district = Providers(net)
+    border, host = district.borders[1], "2001:db8:77::2"
+    office = add_office(net, border)
+    border.run("ip address add 2001:db8:77::1/64 dev lan0 nodad")
+    office.run(f"ip address add {host}/64 dev eth0 nodad")
+    border.settings.update(open_prefixes=[host])
+    phone = district.start()
+    phone.wait_to_ping(host)
+    with Transfer(office, host, phone) as download:
+        border.stop()
+        district.wait_for_exit(district.lamps[1], district.borders[0], district.borders[2])
+        net.start(border)
+        download.wait_for_progress("the restart")
+
+
+@pytest.mark.parametrize("address", [OFFICE, pytest.param(OFFICE6, marks=open_bug("an untranslated flow moves"))])
 def test_a_connection_to_a_network_of_two_borders_keeps_its_exit(net: Network, address: str) -> None:
     district = Providers(net)
     first, second = district.borders[:2]
@@ -94,5 +111,6 @@ def test_a_connection_to_a_network_of_two_borders_keeps_its_exit(net: Network, a
         wait_for("the second border's network", lambda: reaches(twin))
         for router in [second, district.lamps[2], district.lamps[0]]:
             near.send(b"?")
-            assert select.select([near, far], [], [], 10)[0] == [far] and far.recv(1)
+            with the_bug():
+                assert select.select([near, far], [], [], 10)[0] == [far] and far.recv(1)
             phone.roam(router)

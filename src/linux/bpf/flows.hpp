@@ -165,9 +165,10 @@ struct FlowSet {
       const __u32 first_to_close = from_peer ^ (half_closed() & (used ^ from_peer));
       if (role != Role::middle) {
         next.closing = role != Role::opening;
-        const bool other_end_is_open = ((closing ^ half_closed()) | (first_to_close ^ from_peer)) == 0;
-        if (role == Role::opening || (role == Role::finishing && other_end_is_open && next.state == open))
-          next.state = in_between;
+        const __u32 other_end_has_closed = (closing ^ half_closed()) | (first_to_close ^ from_peer);
+        if (role == Role::opening) next.state = in_between;
+        if (role == Role::finishing)
+          next.state |= in_between * is_below(other_end_has_closed | next.state, 1);
       } else if (state == in_between) {
         if (!tcp() && used != beat) next.closing = closing ^ 1;
         if (next.closing != 0 || (!tcp() && used == beat)) next.state = in_between;
@@ -235,7 +236,7 @@ struct FlowSet {
       if (answers) *place = entry.tcp() ? entry.after_use(beat, Role::closing) : Entry{};
       return {Course::end, 0};
     }
-    if (entry.exit == 0 && entry.plain_state() == open) entry.exit = best;
+    entry.exit |= best * is_below(entry.exit | entry.plain_state(), 1);  // if it is open, and has none
     *place = entry.after_use(beat, role);
     // Its border's kernel may be at work, though the daemon there does not answer.
     if (entry.exit == 0 && entry.state == waiting) return {best != 0 ? Course::guess : Course::drop, best};

@@ -115,10 +115,10 @@ INLINE Outcome forward(__sk_buff* frame, Packet& packet, __u8 ttl) {
   if (!packet.wrapped) {
     match = find_hop(packet, hop, anchor);
     const bool needs_exit = kEntrance != Entrance::mesh && match != Match::longer;
-    if (needs_exit) packet.wrapping = {exit_of_network(packet)};
+    const __u32 network = needs_exit ? exit_of_network(packet) : 0;
+    if (needs_exit) packet.wrapping = {network % kKeepsConnections};
     // A UDP flow is all of a socket's peers, so it cannot keep the exit of one network.
-    if (needs_exit &&
-        (packet.wrapping.word == 0 || (packet.protocol == IPPROTO_TCP && tables.steering.wraps != 0))) {
+    if (needs_exit && (network == 0 || (network >= kKeepsConnections && packet.protocol == IPPROTO_TCP))) {
       const Snag snag =
           kEntrance == Entrance::hub ? steer_at_hub(frame, packet, hop) : steer_usual(frame, packet);
       if (snag != Snag::none) return {.snag = snag};

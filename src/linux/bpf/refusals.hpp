@@ -33,10 +33,18 @@ INLINE void mark_refusal(__sk_buff* frame, const Packet& packet) {
     stamp_reset(frame, packet, tcp, kRefusalWindow, own_exit());
 }
 
+// No flow decides the exit to such a network.
+VERIFIED_ONCE bool has_one_exit(__u32 address) {
+  const Destination key{kDestinationBits, 0, {{0, 0, swapped(0xffffU), address}}};
+  const __u32* exit = lookup<__u32>(&network_exits, &key);
+  return exit != nullptr && *exit != 0 && *exit < kKeepsConnections;
+}
+
 INLINE bool is_refusal_for_guest(__sk_buff* frame, const Packet& packet) {
   TcpHeader tcp;
   return load_bare_reset(frame, packet, tcp) && tcp.window == swapped(kRefusalWindow) &&
-         tables.steering.wraps != 0 && is_hosted(swapped(packet.destination.words[3]));
+         tables.steering.wraps != 0 && is_hosted(swapped(packet.destination.words[3])) &&
+         !has_one_exit(packet.source.words[3]);
 }
 
 // The daemon gets it as it is to be delivered, should no border have the connection.

@@ -67,6 +67,9 @@ struct Destination {
 };
 inline constexpr __u32 kDestinationBits = 32 + 128;
 
+// Beside a network's exit: its TCP connections are in their phones' sets, and only begin by that.
+inline constexpr __u32 kKeepsConnections = 2 * kExit;
+
 struct PrefixRoute {
   __u8 place;  // in Tables::hops
   __u8 is_default;

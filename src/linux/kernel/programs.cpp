@@ -232,11 +232,12 @@ void Programs::set_networks(const Networks& networks) {
   }
 }
 
-void Programs::set_network_exits(const std::map<Prefix, std::optional<uint32_t>>& exits) {
+void Programs::set_network_exits(const mesh::NetworkExits& exits) {
   if (exits == known_network_exits_) return;
   for (const auto& [network, exit] : exits) {
     const bpf::Destination key = destination_of(network);
-    set_entry(network_exits_, &key, std::optional(bpf::exit_code(exit)), "cannot give a network its exit");
+    const uint32_t word = bpf::exit_code(exit.exit) | (exit.may_reset ? bpf::kKeepsConnections : 0);
+    set_entry(network_exits_, &key, std::optional(word), "cannot give a network its exit");
   }
   for (const auto& [network, exit] : std::exchange(known_network_exits_, exits)) {
     const bpf::Destination key = destination_of(network);

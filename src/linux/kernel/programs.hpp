@@ -11,6 +11,7 @@
 #include "linux/bpf/flow_pages.hpp"
 #include "linux/io/system.hpp"
 #include "linux/kernel/networks.hpp"
+#include "mesh/network_exits.hpp"
 
 namespace tidemesh::os {
 
@@ -52,7 +53,7 @@ class Programs {
   void set_garden(const std::vector<Prefix>& prefixes);
   void set_networks(const Networks& networks);
   const Networks& networks() const { return known_networks_; }
-  void set_network_exits(const std::map<Prefix, std::optional<uint32_t>>& exits);
+  void set_network_exits(const mesh::NetworkExits& exits);
   // Only a change in them has meaning.
   uint64_t replies(bool v4) { return tables().replies[v4 ? 1 : 0]; }
   uint64_t uplink_replies() { return replies(false) + replies(true); }
@@ -99,7 +100,7 @@ class Programs {
   Program edit_flows_;
   std::set<Prefix> own_;
   Networks known_networks_;
-  std::map<Prefix, std::optional<uint32_t>> known_network_exits_;
+  mesh::NetworkExits known_network_exits_;
   std::vector<Prefix> known_garden_;
 };
 

@@ -143,7 +143,7 @@ class NetworksOfBorders : public ListOfBorders {
     net_.run(1s);
   }
   std::optional<ExitId> exit_at(size_t router, const Prefix& network = office()) {
-    return mesh::network_exits(net_[router].borders)[network];
+    return mesh::network_exits(net_[router].borders)[network].exit;
   }
 };
 
