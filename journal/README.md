@@ -301,6 +301,7 @@ found later. Those that are still open are among the [known issues](../README.md
 - [Packets looped between two runs of a restarted border](bug-loop-between-runs.md)
 - [A loser that came back from across a split was misjudged](bug-loser-back-from-across-a-split.md)
 - [A duplicate's loser could not send the renewal that would tell it](bug-loser-cannot-renew.md)
+- [A blink of the uplink ended the connections that began under 0.5.0](bug-blink-ends-masqueraded-connections.md)
 - [A half-closed connection whose FIN was repeated was forgotten](bug-repeated-fin.md)
 - [Lost connections were not ended, or were ended early](bug-lost-connections-are-not-ended.md)
 - [Routes kept away from a mended link](bug-mended-link-is-passed-by.md)

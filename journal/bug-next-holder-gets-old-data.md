@@ -8,7 +8,10 @@
 
 **What that broke** (found by the phones tester, a model). The last holder's route outlives its lease, and a new holder's first packets outrun the news of its own. So its first connections opened, and were then swept: for 4 of 6 phones at ten hops, and for all during a border's restart.
 The border now sweeps when the lease runs out, and leaves nothing to do when the next holder comes. It waits while the flows are in use, since the lease may have been renewed beyond a split, and for two minutes after a tenth of the routers go or return.
-A new holder who comes in that time can still lose its first connections. A phone that lets its lease run out, and then gets the address again, has lost its idle ones.
+A phone that lets its lease run out, and then gets the address again, has lost its idle ones.
+
+**A new holder who came in that time** still lost them. So the border now notes such an address's flows every 5 s, and the sweep spares those that began after the look before the last.
+It spares none if any flow began earlier than that and after the lease's end, since the last holder is then still here. That costs a lookup every 5 s for each of up to 8,192 addresses.
 
 **Not chosen.** Going by locations: at a merge a loser's location may win for a moment, and the winner's connections would go.
 
@@ -19,4 +22,4 @@ An address that changes hands sooner, at a merge, is still not noticed until the
 
 **After a run of 0.5.0** the file was out of date, and the next update ended the present holders' connections. The file now says until when it was kept, and is emptied if a daemon ran later.
 
-**Tests.** Four in `test_tracking.py`.
+**Tests.** Five in `test_tracking.py`.

@@ -5,9 +5,12 @@
 **Cause.** The server had two half-open connections. The phone took one, and its next segment left by the other's border, whose NAT knew the ports. The server reset it.
 
 **Fix.** A border's gate refuses a segment that does not acknowledge its own SYN-ACK, and [the router then asks](bug-wrong-exit-resets-a-connection.md).
-The SYN makes the gate, and not the SYN-ACK: a late copy of that would shut out a connection that was well under way. A restart empties the gates.
+The SYN makes the gate, and not the SYN-ACK: a late copy of that would shut out a connection that was well under way.
 
 The gate alone was not enough. A border that had seen no SYN-ACK dropped the segments as invalid, in silence and for good. It now refuses invalid segments too, if their flow has never been answered there.
+
+**A restart emptied the gates.** As a daemon takes over, it now lists the kernel's unfinished handshakes, and asks the last daemon's programs for their gates (`test_a_border_knows_after_its_restart_which_syn_ack_it_sent`).
+That is one more walk of the table, in the event loop, and was not measured. Connection tracking's own test of the acknowledgement will not do, since the border makes that liberal.
 
 **Tests.** `test_a_connection_takes_the_exit_whose_syn_ack_the_phone_took`, and the scenario `download-opens-amid-quick-roams`.
 The lab's host had one first number, and believed the latest SYN. It now has one for each uplink, and believes the acknowledgement.

@@ -20,4 +20,11 @@ Only the last of these was built. The others lost on reading the code, so there 
 
 **A wrong guess.** The first build also listed all that is routed by an `inbound_from` interface. But the border's guard drops answers to a network that is not open, so that added nothing.
 
+**Connections were reset when the choice changed** (K54, found by a model, by reading). They were in no set. Now, if several borders with NAT have the network, a TCP connection in IPv4 is recorded like any other,
+with the network's exit in place of the best one, and its refusals are caught. So it waits for its handover at a roam, and is ended after 35 s without its border.
+The test is `test_a_connection_to_a_network_of_two_borders_keeps_its_exit`.
+
+**What failed.** The first fix recorded every TCP connection to such a network. A tester (a model) then found untranslated ones that hung for good: both releases move such a flow to the best exit, and no refusal corrects
+that (`test_an_untranslated_connection_to_a_public_network_outlasts_its_borders_restart`). To keep them, the programs would need to know which borders have each network.
+
 **Left.** A caller from the internet has no network that a border could list. Its answers still take the phone's best exit.

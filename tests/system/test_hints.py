@@ -90,8 +90,8 @@ def test_a_border_knows_after_its_restart_which_syn_ack_it_sent(net: Network) ->
     phone, server, border = district.start(), district.server, district.borders[0]
 
     def acknowledge(rule: str) -> None:
-        phone.run("nft -f -", stdin="flush ruleset\ntable ip other { chain out { type filter hook output priority 0; "
-                  f"tcp flags & syn == 0 tcp dport 443 {rule}; }}; }}")
+        phone.run("nft -f -", stdin="flush ruleset\ntable ip other { chain out { "
+                  f"type filter hook output priority 0; tcp flags & syn == 0 tcp dport 443 {rule}; }}; }}")
 
     with server.socket() as listener, phone.socket() as near:
         listener.bind((SERVER, 443))

@@ -84,7 +84,7 @@ def test_an_untranslated_connection_to_a_public_network_outlasts_its_borders_res
         download.wait_for_progress("the restart")
 
 
-@pytest.mark.parametrize("address", [OFFICE, pytest.param(OFFICE6, marks=open_bug("an untranslated flow moves"))])
+@pytest.mark.parametrize("address", [OFFICE, pytest.param(OFFICE6, marks=open_bug("it is in no set"))])
 def test_a_connection_to_a_network_of_two_borders_keeps_its_exit(net: Network, address: str) -> None:
     district = Providers(net)
     first, second = district.borders[:2]

@@ -204,13 +204,18 @@ def test_an_address_that_changed_hands_under_the_last_release_keeps_its_connecti
 def test_a_next_holder_keeps_its_first_connection_though_packets_still_came_for_the_last(net: Network) -> None:
     server, border, lamp = district(net, lease_s=16)
     first = online_phone(net, border, lamp)
-    with contextlib.closing(Call(server, SERVER, first)) as call, server.socket(kind=socket.SOCK_DGRAM) as sender:
+    sender = server.socket(kind=socket.SOCK_DGRAM)
+    with contextlib.closing(Call(server, SERVER, first)) as call, sender:
         own, public = call.far.getsockname(), call.far.getpeername()
         call.far.close()  # a connected socket would stop at an ICMP error
         sender.bind(own)
-        with repeating(lambda: sender.sendto(b"for the first", public), 0.2):
+
+        def send() -> None:
+            sender.sendto(b"for the first", public)
+
+        with repeating(send, 0.2):
             first.leave()
-            wait_for("the lease to end", lambda: not any(router.ctl("leases") for router in [border, lamp]), 120)
+            wait_for("the lease to end", lambda: not any(each.ctl("leases") for each in [border, lamp]), 120)
             holds_for("the address is free", lambda: not border.ctl("leases"), 2)
             second = net.phone("second", lamp)
             with border.paused():
