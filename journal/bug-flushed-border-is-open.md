@@ -30,6 +30,9 @@ That costs three more chains, not measured. While a border goes back to 0.5.0, i
 **IPv4 behind a filter of priority 1** left the LAN open to the uplink's subnet. It first got no such rule, since the LAN's reverse-path filter would meet it. But only an interface that forwards makes that test.
 So IPv4 has the rule while a filter comes first and no interface without a role forwards. `test_a_filter_before_the_latch_opens_no_lan_in_ipv4` failed without it. IPv4 from the uplink is now marked and unmarked too, which was not measured.
 
+**The mark was first always 0x74.** A tester of the fixes (a model) found that an operator's rule for `fwmark 0x10/0x10` then took every answer, so the border carried nothing.
+It is now a bit that no rule tells from no mark (`test_no_answer_meets_a_rule_for_the_operators_marks`). Only a rule for exactly no mark leaves no such bit.
+
 **What is left.** A lamppost's guard that root removes stays off until a daemon runs. On Linux 6.6, a `tcx` program could latch frames as another host's, but 0.5.0's `--clean` would leave it there.
 
 **Cost.** One more program and two more rules for each packet from the uplink; not measured. The uplink gets a `clsact` queue, so a later `tc qdisc add dev wan0 ingress` fails, and such filters must go in that queue.

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <bit>
+
 #include "admin/management.hpp"
 #include "linux/bpf/checks.hpp"
 #include "linux/bpf/let_out.hpp"
@@ -51,6 +53,7 @@ class Chains {
   void own_errors();
   void translate();
   void public_address();
+  uint32_t mark_in_routing() const;
   void mark();
   void unmark_forwarded();
   void unmark_input();
@@ -158,22 +161,23 @@ void Chains::arriving() {
 }
 
 // The latch misses packets behind another filter, and at an uplink that is made anew while no daemon runs. So
-// a routing rule bars them while they have no mark. They have this one only between the operator's chains.
-constexpr uint32_t kMarkInRouting = 0x74;
+// a routing rule bars them while they have no mark. They have this one only between the operator's chains,
+// and the operator's rules ignore it.
+uint32_t Chains::mark_in_routing() const { return 1U << std::countr_one(surroundings_.heeded_bits) % 32; }
 
 void Chains::mark() {
   rule("type filter hook prerouting priority 2147483600");
-  rule("iifname {uplink} meta mark 0 meta mark set {0}", kMarkInRouting);
+  rule("iifname {uplink} meta mark 0 meta mark set {0}", mark_in_routing());
 }
 
 void Chains::unmark_forwarded() {
   rule("type filter hook forward priority -2147483600");
-  rule("meta mark {0} iifname {uplink} meta mark set 0", kMarkInRouting);
+  rule("meta mark {0} iifname {uplink} meta mark set 0", mark_in_routing());
 }
 
 void Chains::unmark_input() {
   rule("type filter hook input priority -2147483600");
-  rule("meta mark {0} iifname {uplink} meta mark set 0", kMarkInRouting);
+  rule("meta mark {0} iifname {uplink} meta mark set 0", mark_in_routing());
 }
 
 // It is last, since it judges the route that a packet has really been given, whatever marks and rules did.

@@ -266,3 +266,13 @@ def test_a_lan_that_the_operator_forwards_for_passes_a_strict_test_of_the_revers
     online_phone(net, border, lamp)
     wait_for("the LAN to get out", lambda: source_seen(lan, server, SERVER6))
     holds_for("it still does", lambda: source_seen(lan, server, SERVER6), 1)
+
+
+def test_no_answer_meets_a_rule_for_the_operators_marks(net: Network) -> None:
+    _, border, lamp = district(net)
+    add_lan6(net, border)
+    for family, gateway in [("-4", "192.168.1.53"), ("-6", LAN6)]:
+        ip(border, f"route add default via {gateway} table 100",
+           *[f"{family} rule add fwmark {mark} lookup 100 priority 1000" for mark in ["1", "2/6", "0x10/0x10"]])
+    online_phone(net, border, lamp)
+    assert border.ctl("status")["faults"] == []

@@ -3,6 +3,8 @@
 #include <linux/fib_rules.h>
 #include <net/if.h>
 
+#include <bit>
+
 #include "linux/kernel/exits.hpp"
 #include "linux/kernel/interface_setup.hpp"
 #include "linux/kernel/others_firewall.hpp"
@@ -27,6 +29,11 @@ struct OthersRule {
   bool covers(const Pool& pool) const {
     const std::optional<Prefix> phones = from.v4 ? pool.ipv4 : pool.ipv6;
     return phones && (inverted || from.contains(*phones) || phones->contains(from));
+  }
+  uint32_t heeded_bits() const {
+    const uint32_t wanted = mark & mask;
+    if (wanted == 0) return mask;
+    return std::has_single_bit(wanted) ? wanted : 0;
   }
   // Only its own packets have this mark.
   bool is_tailscales() const { return mark == 0x80000 && mask == 0xff0000; }
@@ -70,7 +77,9 @@ void read_others_rules(Netlink& netlink, const Pool& pool, const Roles& roles, S
     if (header.family != AF_INET && header.family != AF_INET6) return;
     const OthersRule rule(header, attributes);
     const auto maker = attributes.get<uint8_t>(FRA_PROTOCOL);
-    if (maker == kProtocol || maker == RTPROT_KERNEL || !rule.covers(pool)) return;
+    if (maker == kProtocol || maker == RTPROT_KERNEL) return;
+    found.heeded_bits |= rule.heeded_bits();
+    if (!rule.covers(pool)) return;
     found.has_rules = true;
     const std::string fault = fault_of(rule, roles);
     if (!fault.empty() && found.faults.size() < kMostSurroundings) {

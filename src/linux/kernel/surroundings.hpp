@@ -26,6 +26,7 @@ struct Surroundings {
   // The rest is read only on a border.
   bool has_rules = false;    // of others, that may apply to phones
   std::set<uint32_t> marks;  // by which rules may send phones to the uplink
+  uint32_t heeded_bits = 0;  // each of which, as a mark, some rule would tell from no mark
   std::set<Prefix> uplink_subnets;
   std::set<Prefix> uplink_addresses;  // of IPv4, however many
   // Those that `masquerade` would choose from, in its order, each after the subnet of the gateways that it is
