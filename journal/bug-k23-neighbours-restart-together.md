@@ -12,11 +12,27 @@
 
 **Test.** The scenario `neighbours-restart-together`.
 
-**Still open.** A daemon that takes over while its neighbour's is absent, or far from caught up, has no route through that neighbour. Its new tables would have to inherit the old ones' next hops and host routes as trails.
-That was not tried. `test_a_restart_loses_nothing_when_a_neighbours_daemon_is_away` shows it, and is expected to fail.
-
 **Tried, and undone.** A restarting router waited up to 10 s for every neighbour that its restart file names. In the simulator, starts 3 s apart then cost a phone 10 ms in place of 3 s.
 But a neighbour that has lost power looks the same. Beside one, a plain restart took 10.5 s, and a phone that walked in meanwhile had no packets for 8.5 s, which breaks `roam_reached`.
 
-**Weighed for the other open cases, and not built.** Links that keep their numbers would not save a detour, since the new daemon's `mesh_in` follows it from the start, before it knows any neighbour.
-A longer trail at the restarting router's neighbours would not outlast a long catch-up, since the routers behind them end theirs after five minutes.
+**Weighed for a long catch-up, and not built.** A longer trail at the restarting router's neighbours would not outlast a long catch-up, since the routers behind them end theirs after five minutes.
+
+## Inherited trails (K69)
+
+A daemon that took over while another was absent had no route through it or to it, and no location for the phones there. A model reproduced that, and fixed it.
+
+**Fix.** The restart file now also has each link's neighbour and MAC address, each route's link, and each address's anchor. At the take-over, a route that the new daemon lacks becomes a trail along the old link.
+The distances stand, so that is as free of loops as a route that the old daemon had lost. Only the addresses that the old daemon sent there follow it, with or without a location.
+The old neighbours count as having fallen silent at the start, so the usual rules end such a trail. Links keep their numbers and MAC addresses from the start, which detours need too.
+The wait of 1.5 s stays, for a file of 0.5.0. That release reads the longer file as before.
+
+**What failed on the way.**
+
+- Reading the old kernel's maps would take `CAP_SYS_ADMIN`.
+- The second daemon to start passed on the first one's new locations before any route, and the router beyond dropped those phones for 1.1 s. The hold of N51 now also covers a run whose forerunner has a trail.
+- A route that was learnt and lost again within the restart was not inherited, and its phones lost 3 s. The first guess, that their locations were too recent, was not the cause.
+
+**Cost.** 45 kB of RAM and two bytes for each address of the pool, which is 0.5 MB for a /14, and twice that during a restart. Packets for a neighbour that died during the restart take the air for 10 s.
+A phone whose location is from over a second after the start does not follow an inherited trail, since it may have been elsewhere meanwhile.
+
+**Tests.** `test_a_restart_loses_nothing_when_a_neighbours_daemon_is_away`, for each pair of three routers, `restart-beside-an-absent-daemon`, and `ALinkKeepsItsNumberThroughARestart`. No test sends a detour through a restarting daemon.

@@ -243,6 +243,8 @@ void Kernel::preserve(Anchor anchor, const Preserved::Source& source) {
   mesh::grown_to(preserved_.routers, anchor) = source;
 }
 
+void Kernel::preserve_way(Anchor anchor, LinkNumber link) { mesh::grown_to(preserved_.ways, anchor) = link; }
+
 std::optional<Preserved> Kernel::restart() {
   if (!old_ && preserved_.routers.empty()) return std::nullopt;
   const std::shared_ptr<Kernel> old = old_ ? old_ : std::make_shared<Kernel>(*this);
@@ -251,6 +253,9 @@ std::optional<Preserved> Kernel::restart() {
   ++old->preserved_.restarts;
   Preserved found = old->preserved_;
   for (const auto& [address, phone] : old->phones_) found.delivered[{address}] = phone;
+  found.hosts.first = pool_.at(0);
+  for (uint32_t index = 0; index < pool_.size(); ++index)
+    found.hosts.anchors.push_back(old->anchor_of(pool_.at(index)).value_or(kSelf));
   return found;
 }
 

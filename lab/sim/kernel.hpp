@@ -75,6 +75,14 @@ class Kernel : public FlowMaps {
     if (neighbour >= preserved_.paces.size()) preserved_.paces.resize(neighbour + 1);
     preserved_.paces[neighbour] = pace;
   }
+  void preserve_link(LinkNumber number, const Preserved::Link& link) override {
+    preserved_.links[number] = link;
+    if (link.neighbour == RouterId{}) preserved_.links.erase(number);
+  }
+  void preserve_way(Anchor anchor, LinkNumber link) override;
+  void preserve_default_way(bool v4, LinkNumber link) override {
+    preserved_.default_ways.at(v4 ? 1 : 0) = link;
+  }
   void take_over() override;
   void flush();
   void lose_power();

@@ -297,6 +297,20 @@ bool Neighbours::check_freshness(Neighbour& neighbour, const std::vector<Tlv>& t
   return false;
 }
 
+// Inherited trails, and the detours of the routers nearby, name links by the last daemon's numbers.
+NeighbourId Neighbours::free_id(const NextHop& at) const {
+  for (const auto& [number, link] : last_links_) {
+    if (link.at == at && !find(neighbour_at(number))) return neighbour_at(number);
+  }
+  NeighbourId reserved = 0;
+  for (NeighbourId id = 0; id < NeighbourId{kMaxNeighbours}; ++id) {
+    if (find(id)) continue;
+    if (!last_links_.contains(number_of(id))) return id;
+    reserved = id;
+  }
+  return reserved;
+}
+
 Neighbour* Neighbours::find_or_add(const NextHop& at, Interface& interface) {
   for (Neighbour& neighbour : table_) {
     if (neighbour.at == at) return &neighbour;
@@ -313,7 +327,7 @@ Neighbour* Neighbours::find_or_add(const NextHop& at, Interface& interface) {
     note_stranger(at, "babel_neighbours_full", "too many neighbours");
     return nullptr;
   }
-  const auto id = static_cast<NeighbourId>(std::ranges::find(by_id_, nullptr) - by_id_.begin());
+  const NeighbourId id = free_id(at);
   // A neighbour's routes to phones go stale within seconds.
   const Duration hold = context_.settings.routes == RouteMode::plain ? 0s : kSessionHold;
   table_.push_back({.id = id,

@@ -55,6 +55,7 @@ class Neighbours {
 
   Neighbours(Context& context, Observer& observer, const Key& entropy);
 
+  void restore(const Preserved& preserved) { last_links_ = preserved.links; }
   void on_interface(InterfaceId id, const std::optional<Ipv6>& address);
   void on_packet(Time arrived, const NextHop& from, const Ipv6& to, Bytes packet);
   void on_settings_changed();
@@ -92,6 +93,7 @@ class Neighbours {
 
   Interface* find_interface(InterfaceId id);
   bool from_another_router(const NextHop& from, const std::vector<Tlv>& tlvs);
+  NeighbourId free_id(const NextHop& at) const;
   Neighbour* find_or_add(const NextHop& at, Interface& interface);
   void count_hello(Neighbour& neighbour, const Hello& hello);
   void note_heard(Neighbour& neighbour, const std::vector<Tlv>& tlvs) const;
@@ -137,6 +139,7 @@ class Neighbours {
   std::list<Interface> interfaces_;
   std::list<Neighbour> table_;
   PerNeighbour<Neighbour*> by_id_;
+  std::map<LinkNumber, Preserved::Link> last_links_;  // the last daemon's
   std::vector<Stranger> strangers_;
 };
 

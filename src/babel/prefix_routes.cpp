@@ -65,8 +65,13 @@ bool martian(const Prefix& prefix) {
 
 }  // namespace
 
-PrefixRoutes::PrefixRoutes(Context& context, Neighbours& neighbours, Speaker::Listener& listener)
-    : context_(context), neighbours_(neighbours), listener_(listener), sweep_due_(context.now) {}
+PrefixRoutes::PrefixRoutes(Context& context, Neighbours& neighbours, const RestartWatch& restarts,
+                           Speaker::Listener& listener)
+    : context_(context),
+      neighbours_(neighbours),
+      restarts_(restarts),
+      listener_(listener),
+      sweep_due_(context.now) {}
 
 void PrefixRoutes::on_opened(const Neighbour& neighbour) {
   const auto added =
@@ -100,6 +105,7 @@ void PrefixRoutes::restore(const Preserved& preserved) {
     const Distance distance = preserved.defaults.at(v4 ? 1 : 0);
     if (distance.retraction()) continue;
     table_[find_or_add({.v4 = v4}).value()].sources.push_back({kUplinks, distance, kDefaultSourceLifetime});
+    last_ways_.at(v4 ? 1 : 0) = preserved.default_ways.at(v4 ? 1 : 0);
   }
 }
 
@@ -393,7 +399,28 @@ bool PrefixRoutes::leaves_trail(const Destination& destination) const {
 void PrefixRoutes::end_trail(Index index) {
   if (table_[index].installed != Installed::trail) return;
   install(table_[index], nullptr);
+  preserve_way(table_[index]);
   settle(index);
+}
+
+void PrefixRoutes::inherit_trail(bool v4) {
+  const LinkNumber link = last_ways_.at(v4 ? 1 : 0);
+  const auto hop = restarts_.inherited(link);
+  const auto index = table_.find({.v4 = v4});
+  if (!hop || !index) return;
+  Destination& destination = table_[*index];
+  if (destination.local || destination.installed != Installed::nothing) return;
+  destination.installed = Installed::trail;
+  destination.next_hop = neighbour_at(link);
+  trail_ends_.at(v4 ? 1 : 0) = context_.started + kTrailLifetime;
+  context_.host.forwarding().route_prefix(destination.prefix, hop);
+  preserve_way(destination);
+}
+
+void PrefixRoutes::preserve_way(const Destination& destination) {
+  const bool trails = destination.installed == Installed::trail || leaves_trail(destination);
+  context_.host.forwarding().preserve_default_way(destination.prefix.v4,
+                                                  trails ? number_of(destination.next_hop) : 0);
 }
 
 void PrefixRoutes::advertise(Index index, RouterId origin, Distance distance, bool next_hop_changed) {
@@ -405,6 +432,7 @@ void PrefixRoutes::advertise(Index index, RouterId origin, Distance distance, bo
   const bool moved = clearly_less(distance.metric, old.metric) || clearly_less(old.metric, distance.metric);
   if (!news && !moved && !next_hop_changed) return;
   destination.advertise(origin, distance, context_.id, uptime());
+  if (destination.prefix.length == 0) preserve_way(destination);
   if (origin == kUplinks && destination.prefix.length == 0) {
     const Distance feasibility = destination.source_of(origin)->feasibility;
     context_.host.forwarding().preserve_default(destination.prefix.v4, feasibility);
@@ -488,6 +516,7 @@ void PrefixRoutes::poll() {
   if (!selecting_ && !context_.restarting && now >= neighbours_.retracting_until()) {
     selecting_ = true;
     select_all();
+    for (const bool v4 : {false, true}) inherit_trail(v4);
   }
   while (!requests_.empty() && requests_.top().first <= now) {
     const Index index = requests_.top().second;

@@ -3,13 +3,15 @@
 #include <queue>
 
 #include "babel/advertiser.hpp"
+#include "babel/restart_watch.hpp"
 
 namespace tidemesh::babel {
 
 // Babel's routing to prefixes (RFC 8966 §3.5 to §3.8): selection, the source table and seqno requests.
 class PrefixRoutes {
  public:
-  PrefixRoutes(Context& context, Neighbours& neighbours, Speaker::Listener& listener);
+  PrefixRoutes(Context& context, Neighbours& neighbours, const RestartWatch& restarts,
+               Speaker::Listener& listener);
 
   void on_opened(const Neighbour& neighbour);
   void on_closed(const Neighbour& neighbour);
@@ -52,6 +54,8 @@ class PrefixRoutes {
   void install(Destination& destination, const Route* route);
   bool leaves_trail(const Destination& destination) const;
   void end_trail(Index index);
+  void inherit_trail(bool v4);
+  void preserve_way(const Destination& destination);
   void advertise(Index index, RouterId origin, Distance distance, bool next_hop_changed);
   void originate(Index index, uint16_t raise);
   void settle(Index index);
@@ -64,6 +68,7 @@ class PrefixRoutes {
 
   Context& context_;
   Neighbours& neighbours_;
+  const RestartWatch& restarts_;
   Speaker::Listener& listener_;
   RouteTable table_;
   std::map<NeighbourId, Advertiser> advertisers_;
@@ -75,6 +80,7 @@ class PrefixRoutes {
   std::array<std::pair<NeighbourId, Distance>, 2> asked_{};  // the last default routes that were wanted
   std::set<Prefix> put_off_;  // each destination once at most, whose better route has to wait
   Time put_off_due_ = kNever;
+  std::array<LinkNumber, 2> last_ways_{};  // the last daemon's default routes
   Time sweep_due_;
   // False until the neighbours have had time to drop their routes through an earlier incarnation.
   bool selecting_ = false;

@@ -18,8 +18,22 @@ class RestartWatch {
   RestartWatch(Context& context, std::function<void(NeighbourId)> on_gone)
       : context_(context), on_gone_(std::move(on_gone)) {}
 
+  // The last daemon's neighbours count as having just fallen silent.
+  void restore(const Preserved& preserved) {
+    for (const auto& [number, link] : preserved.links) {
+      on_up(neighbour_at(number), link.neighbour, link.at);
+      slots_.at(neighbour_at(number)).inherited = link.at;
+    }
+    for (const auto& [number, link] : preserved.links) on_down(neighbour_at(number));
+  }
+
+  std::optional<NextHop> inherited(LinkNumber link) const {
+    const auto found = slots_.find(neighbour_at(link));
+    return found != slots_.end() ? found->second.inherited : std::nullopt;
+  }
+
   // Any id but a continuation is that of a router with none of the old feasibility distances.
-  void on_up(NeighbourId neighbour, RouterId id) {
+  void on_up(NeighbourId neighbour, RouterId id, const NextHop& at) {
     // It may come by another link, or get another number once an interface has been down.
     for (const auto& [each, old] : slots_) {
       const bool replaced = each == neighbour || old.id.hardware() == id.hardware();
@@ -29,6 +43,7 @@ class RestartWatch {
     slot.id = id;
     slot.absent = false;
     slot.wait.cancel();
+    context_.host.forwarding().preserve_link(number_of(neighbour), {id, at});
   }
 
   void on_down(NeighbourId neighbour) {
@@ -40,12 +55,15 @@ class RestartWatch {
   struct Slot {
     RouterId id;
     bool absent = false;
+    std::optional<NextHop> inherited;
     Timer wait;
   };
 
   void give_up(NeighbourId neighbour) {
     slots_.at(neighbour).absent = false;
     slots_.at(neighbour).wait.cancel();
+    slots_.at(neighbour).inherited.reset();
+    context_.host.forwarding().preserve_link(number_of(neighbour), {});
     on_gone_(neighbour);
   }
 

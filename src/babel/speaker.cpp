@@ -26,19 +26,21 @@ class Speaker::Parts final : public Neighbours::Observer {
  public:
   Parts(Context& context, Listener& listener, const Key& entropy)
       : neighbours(context, *this, entropy),
-        routes(context, neighbours, listener),
-        listener_(listener),
-        restarts_(context, [this](NeighbourId neighbour) {
-          routes.on_gone(neighbour);
-          listener_.on_neighbour_gone(neighbour);
-        }) {}
+        restarts(context,
+                 [this](NeighbourId neighbour) {
+                   routes.on_gone(neighbour);
+                   listener_.on_neighbour_gone(neighbour);
+                 }),
+        routes(context, neighbours, restarts, listener),
+        listener_(listener) {}
 
   void on_opened(const Neighbour& neighbour) override { routes.on_opened(neighbour); }
   void on_closed(const Neighbour& neighbour) override { routes.on_closed(neighbour); }
 
   void on_changed(const Neighbour& neighbour, bool was_up) override {
     if (neighbour.tidemesh && was_up != neighbour.up())
-      was_up ? restarts_.on_down(neighbour.id) : restarts_.on_up(neighbour.id, neighbour.link.id());
+      was_up ? restarts.on_down(neighbour.id)
+             : restarts.on_up(neighbour.id, neighbour.link.id(), neighbour.at);
     routes.on_changed(neighbour);
     if (!neighbour.tidemesh || (!was_up && !neighbour.up())) return;
     if (!was_up) return listener_.on_neighbour_up(neighbour.id, neighbour.link.id());
@@ -55,11 +57,11 @@ class Speaker::Parts final : public Neighbours::Observer {
   }
 
   Neighbours neighbours;
+  RestartWatch restarts;
   PrefixRoutes routes;
 
  private:
   Listener& listener_;
-  RestartWatch restarts_;
 };
 
 Speaker::Speaker(Context& context, Listener& listener, const std::array<uint8_t, 32>& entropy)
@@ -79,7 +81,13 @@ void Speaker::on_unanswered(const NextHop& to, bool stopped) {
   parts_->neighbours.on_unanswered(to, stopped);
 }
 
-void Speaker::restore(const Preserved& preserved) { parts_->routes.restore(preserved); }
+void Speaker::restore(const Preserved& preserved) {
+  parts_->neighbours.restore(preserved);
+  parts_->restarts.restore(preserved);
+  parts_->routes.restore(preserved);
+}
+
+std::optional<NextHop> Speaker::inherited(LinkNumber link) const { return parts_->restarts.inherited(link); }
 
 void Speaker::on_settings_changed() { parts_->neighbours.on_settings_changed(); }
 

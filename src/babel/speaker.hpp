@@ -10,6 +10,8 @@ namespace tidemesh::babel {
 
 // Small and dense. A number is reused only after on_neighbour_down.
 using NeighbourId = uint8_t;
+constexpr LinkNumber number_of(NeighbourId neighbour) { return neighbour + 1; }
+constexpr NeighbourId neighbour_at(LinkNumber link) { return link - 1; }
 inline constexpr size_t kMaxNeighbours = 255;
 // A radio's timers and budget are made for no larger crowd.
 inline constexpr size_t kMaxNeighboursOnInterface = 64;
@@ -53,6 +55,8 @@ class Speaker {
   // See Router::on_unanswered.
   void on_unanswered(const NextHop& to, bool stopped);
   void restore(const Preserved& preserved);
+  // Where that link of the last daemon leads, unless its neighbour has gone or started afresh since.
+  std::optional<NextHop> inherited(LinkNumber link) const;
   void on_settings_changed();
   void on_borders_listed();
   void drain();

@@ -13,21 +13,6 @@
 
 namespace tidemesh {
 
-// The shell's own number for a mesh interface.
-using InterfaceId = uint32_t;
-
-// This router's small number for another router, the anchor of the host routes to the phones there.
-using Anchor = uint16_t;
-inline constexpr Anchor kSelf = 0;
-// Each run of a router has one, which outlives it by a little over a lease.
-inline constexpr size_t kMaxAnchors = 32768;
-
-struct NextHop {
-  InterfaceId interface = 0;
-  Ipv6 address;  // link-local
-  auto operator<=>(const NextHop&) const = default;
-};
-
 // What is known of the way to the internet. `doubtful` has a link and a route, but does not answer.
 enum class Upstream : uint8_t { down, doubtful, working };
 
@@ -54,9 +39,6 @@ struct Departure {
   Ipv4 address;
   Time seen_elsewhere;
 };
-
-// A router's own number for the link to one of its neighbours, from 1. It tells the routers nearby.
-using LinkNumber = uint8_t;
 
 // A way round a neighbour, to the router at the end of its `onward` link. With none, it leads round the link
 // alone, to that neighbour.
@@ -105,6 +87,10 @@ class Forwarding {
   virtual void preserve(Anchor /*anchor*/, const Preserved::Source& /*source*/) {}
   virtual void preserve_default(bool /*v4*/, babel::Distance /*distance*/) {}
   virtual void preserve_pace(uint8_t /*neighbour*/, const Preserved::Pace& /*pace*/) {}
+  virtual void preserve_link(LinkNumber /*number*/, const Preserved::Link& /*link*/) {}
+  // The link that a route or its trail takes, or 0.
+  virtual void preserve_way(Anchor /*anchor*/, LinkNumber /*link*/) {}
+  virtual void preserve_default_way(bool /*v4*/, LinkNumber /*link*/) {}
   // Whether the phone has shown that it uses an address that is delivered. Each delivery begins without it.
   virtual void preserve_use(Ipv4 /*address*/, bool /*in_use*/) {}
   // After a start with Boot::preserved, the old daemon's tables go on forwarding, and no change takes effect

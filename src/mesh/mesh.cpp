@@ -74,6 +74,7 @@ class Mesh::Parts {
   std::map<NeighbourId, Session> sessions;
   std::map<NeighbourId, Time> lagging_until;     // outlives a session that breaks
   std::map<NeighbourId, Time> restarting_until;  // never, until the neighbour has taken over
+  std::map<LinkNumber, Preserved::Link> unmet;   // the last daemon's links
 
   std::map<NeighbourId, Fetch> fetches;  // until the link has room for the page
 
@@ -283,7 +284,11 @@ void Mesh::on_neighbour_up(NeighbourId neighbour, RouterId id) {
     paused->second.resume();
     return parts_->review(neighbour, paused->second);
   }
-  const bool restarted = paused != parts_->sessions.end() && id.continues(paused->second.id());
+  const auto unmet = parts_->unmet.extract(number_of(neighbour));
+  const RouterId last = paused != parts_->sessions.end() ? paused->second.id()
+                        : unmet                          ? unmet.mapped().neighbour
+                                                         : id;
+  const bool restarted = id != last && id.continues(last);
   if (paused != parts_->sessions.end()) parts_->close(neighbour);
   parts_->open(neighbour, id);
   if (restarted) parts_->restarting_until[neighbour] = kNever;
@@ -327,13 +332,17 @@ void Mesh::on_message(NeighbourId neighbour, Bytes message, bool /*multicast*/) 
 
 void Mesh::restore(const Preserved& preserved) {
   parts_->pacer.restore(preserved);
-  for (const auto& [id, distance] : preserved.routers) {
+  parts_->unmet = preserved.links;
+  for (const auto& [number, link] : preserved.links)
+    parts_->context.host.forwarding().number_link(number, link.at);
+  for (size_t old = 0; old < preserved.routers.size(); ++old) {
+    const auto& [id, distance] = preserved.routers[old];
     if (const auto anchor = distance.retraction() ? std::nullopt : intern(id))
-      parts_->routes.restore(*anchor, distance);
+      parts_->routes.restore(*anchor, distance, old < preserved.ways.size() ? preserved.ways[old] : 0);
   }
 }
 
-void Mesh::on_restarted() { parts_->routes.on_restarted(); }
+std::vector<Anchor> Mesh::on_restarted() { return parts_->routes.on_restarted(); }
 
 void Mesh::drain() {
   parts_->routes.drain();
@@ -383,6 +392,8 @@ uint32_t Mesh::metric(Anchor anchor) const { return parts_->routes.metric(anchor
 void Mesh::disclose(Anchor anchor, uint32_t rival) { parts_->routes.disclose(anchor, rival); }
 
 bool Mesh::has_trail(Anchor anchor) const { return parts_->routes.has_trail(anchor); }
+
+bool Mesh::trail_leads_to(Anchor anchor) const { return parts_->routes.trail_leads_to(anchor); }
 
 std::optional<NeighbourId> Mesh::last_hop(Anchor anchor) const { return parts_->routes.last_hop(anchor); }
 

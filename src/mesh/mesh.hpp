@@ -86,7 +86,7 @@ class Mesh {
 
   // A graceful restart begins with the first, and ends with the second once Context::restarting is false.
   void restore(const Preserved& preserved);
-  void on_restarted();
+  std::vector<Anchor> on_restarted();  // gives those whose trails are the last daemon's routes, in order
   void drain();
   // Runs the timers, writes a batch if one is due, and says when to call again.
   Time poll();
@@ -112,6 +112,8 @@ class Mesh {
   // A retracted route leaves a trail: packets still go to its last next hop, toward where the router was.
   // That cannot loop, and takes them to where its phones have most likely gone.
   bool has_trail(Anchor anchor) const;
+  // Its own, or that of a run from which it carries on.
+  bool trail_leads_to(Anchor anchor) const;
   // The next hop, or else the trail's. Nothing if the trail's link has failed since, as it does in a restart.
   std::optional<NeighbourId> last_hop(Anchor anchor) const;
   // There is no route, and packets for it end here or within a few hops.

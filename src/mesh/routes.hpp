@@ -39,8 +39,9 @@ class Routes {
   void set_toll(NeighbourId neighbour, uint16_t toll);
   void on_draining(NeighbourId neighbour);
   // Takes the feasibility distance that the last daemon had, since neighbours may still rely on it.
-  void restore(Anchor anchor, Distance distance);
-  void on_restarted();
+  void restore(Anchor anchor, Distance distance, LinkNumber way);
+  // Gives the anchors that have no route, and now have the last daemon's as a trail.
+  std::vector<Anchor> on_restarted();
   // A neighbour that is restarting offers no route but to itself. Any other soon offers one to this router.
   bool forwards(NeighbourId neighbour) const { return !heard(neighbour, kSelf).retraction(); }
   bool restarts_in_company() const;
@@ -69,6 +70,7 @@ class Routes {
   std::optional<NeighbourId> next_hop(Anchor anchor) const;
   uint32_t metric(Anchor anchor) const;  // through the next hop, or 0 with none
   bool has_trail(Anchor anchor) const { return anchor < end() && routes_[anchor].trail; }
+  bool trail_leads_to(Anchor anchor) const;
   std::optional<NeighbourId> last_hop(Anchor anchor) const;
   bool lost_nearby(Anchor anchor) const;
   bool resumes_trail(Anchor anchor) const { return routes_.at(anchor).resumes_trail; }
@@ -94,7 +96,8 @@ class Routes {
     std::optional<NeighbourId> trail;  // the last next hop, while packets still go there
     bool trail_broken = false;         // its link has failed since
     bool resumes_trail = false;
-    bool repaired = false;  // in this seqno, so its metric may be far below the true one
+    LinkNumber last_way = 0;  // the last daemon's, until this one has taken another
+    bool repaired = false;    // in this seqno, so its metric may be far below the true one
     bool advertised = false;
     bool in_review = false;
     uint8_t detour = 0;         // its slot
@@ -138,6 +141,8 @@ class Routes {
   std::optional<NeighbourId> improvement(Anchor anchor) const;
   void select(Anchor anchor, bool retracted = false);
   void set_next_hop(Anchor anchor, std::optional<NeighbourId> via);
+  void install(Anchor anchor, NeighbourId neighbour, const NextHop& hop);
+  bool inherit_trail(Anchor anchor);
   void begin_installing();
   void drop_trail(Anchor anchor);
   void advertise(Anchor anchor);

@@ -7,7 +7,8 @@
 
 namespace tidemesh::mesh {
 
-constexpr LinkNumber number_of(NeighbourId neighbour) { return neighbour + 1; }
+using babel::neighbour_at;
+using babel::number_of;
 
 // The links of the routers nearby. Each lists its own when they change, and the lists spread a few hops in
 // the batches. They are only hints: a wrong one can lose a packet that was on a detour, and nothing more.

@@ -6,6 +6,9 @@ namespace {
 
 // Several probes, over a busy radio.
 constexpr Duration kTimeToAnswer = 2s;
+// As long as a trail, and so over before its anchor can be forgotten.
+constexpr Duration kInheritedFor = 5min;
+constexpr Duration kClockError = 1s;
 
 }  // namespace
 
@@ -83,11 +86,15 @@ void HostRoutes::on_moved(Ipv4 address, Location after) {
   if (!after.known()) return context_.host.forwarding().drop_host(address);
   // With no next hop, it came from any neighbour, so the one that a trail leads to may lack it.
   if (!flood_.next_hop(after.anchor) && mesh_.has_trail(after.anchor)) {
-    off_trail_.emplace(address, after.anchor);
-    off_trail_by_anchor_.emplace(after.anchor, address);
+    await_next_hop(address, after.anchor);
     return context_.host.forwarding().drop_host(address);
   }
   follow(address, after);
+}
+
+void HostRoutes::await_next_hop(Ipv4 address, Anchor anchor) {
+  off_trail_.emplace(address, anchor);
+  off_trail_by_anchor_.emplace(anchor, address);
 }
 
 void HostRoutes::follow(Ipv4 address, Location location) {
@@ -121,6 +128,7 @@ std::optional<table::Mark> HostRoutes::vouched(Anchor anchor) const {
 // rechecked.
 void HostRoutes::on_next_hop_changed(Anchor anchor) {
   if (!anchored() || anchor == kSelf || !mesh_.next_hop(anchor)) return;
+  if (!mesh_.resumes_trail(anchor)) disinherit(anchor);
   std::vector<Move> unsafe = table_.moves_after(anchor, vouched(anchor).value());
   // Packets went there already, so only what was being dropped needs the neighbour's word.
   if (mesh_.resumes_trail(anchor))
@@ -173,6 +181,56 @@ void HostRoutes::on_restarted(std::map<Ipv4, Mac> delivered) {
     for (const auto& [address, phone] : std::exchange(provisional_, {}))
       on_moved(address, table_.location(address));
   });
+}
+
+void HostRoutes::inherit(const Preserved& last, const std::vector<Anchor>& trails) {
+  if (!anchored() || trails.empty()) return;
+  std::vector<Anchor> renamed;
+  for (const Preserved::Source& source : last.routers) {
+    const Anchor anchor = mesh_.find(source.id).value_or(kSelf);
+    renamed.push_back(std::ranges::binary_search(trails, anchor) ? anchor : kSelf);
+  }
+  const Preserved::Hosts& hosts = last.hosts;
+  const auto trail_of = [&](Ipv4 address) {
+    const uint32_t index = address.value - hosts.first.value;
+    return index < hosts.anchors.size() && hosts.anchors[index] < renamed.size()
+               ? renamed[hosts.anchors[index]]
+               : kSelf;
+  };
+  for (const Anchor anchor : trails) {
+    for (const Move& move : table_.moves_after(anchor, 0)) {
+      // The phone may have been elsewhere meanwhile, and a router on the trail may know only of that.
+      const Location location = table_.location(move.address);
+      const bool stayed = trail_of(move.address) == anchor &&
+                          table_.age(location) + kClockError >= context_.now - context_.started;
+      stayed ? follow(move.address, location) : on_moved(move.address, location);
+    }
+  }
+  for (uint32_t index = 0; index < hosts.anchors.size(); ++index) {
+    const Ipv4 address{hosts.first.value + index};
+    const Anchor anchor = trail_of(address);
+    if (anchor == kSelf || !context_.settings.pool.leasable(address)) continue;
+    if (const Location location = table_.location(address); !location.known()) {
+      inherited_[anchor].push_back(address);
+    } else if (!mesh_.next_hop(location.anchor) && !mesh_.has_trail(location.anchor) &&
+               mesh_.id_of(location.anchor).continues(mesh_.id_of(anchor))) {
+      await_next_hop(address, location.anchor);
+    } else {
+      continue;
+    }
+    context_.host.forwarding().anchor_host(address, anchor);
+  }
+  inherited_end_.set(context_.timers, std::max(context_.now, context_.started + kInheritedFor), [this] {
+    while (!inherited_.empty()) disinherit(inherited_.begin()->first);
+  });
+}
+
+void HostRoutes::disinherit(Anchor anchor) {
+  const auto entry = inherited_.extract(anchor);
+  if (!entry) return;
+  for (const Ipv4 address : entry.mapped()) {
+    if (!table_.location(address).known()) context_.host.forwarding().drop_host(address);
+  }
 }
 
 void HostRoutes::release(const Move& move) {

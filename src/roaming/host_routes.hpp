@@ -44,10 +44,15 @@ class HostRoutes {
   // Ends a graceful restart. Of the phones that the last daemon served, those that the table does not place
   // elsewhere are delivered for long enough to answer a probe.
   void on_restarted(std::map<Ipv4, Mac> delivered);
+  // Only the addresses that the last daemon sent to those anchors may follow their trails. They need no
+  // location, since the neighbour that has it may be away.
+  void inherit(const Preserved& last, const std::vector<Anchor>& trails);
   void poll();
 
  private:
   bool anchored() const { return context_.settings.routes == RouteMode::anchored; }
+  void await_next_hop(Ipv4 address, Anchor anchor);
+  void disinherit(Anchor anchor);
   void add_kept_off_trail(Anchor anchor, std::vector<Move>& moves);
   void follow(Ipv4 address, Location location);
   bool dropped(Ipv4 address) const;
@@ -63,6 +68,8 @@ class HostRoutes {
   std::map<Anchor, std::vector<Move>> held_;  // each address at most once for each version
   std::map<Ipv4, Mac> provisional_;           // delivered only because the last daemon did
   Timer provisional_end_;
+  std::map<Anchor, std::vector<Ipv4>> inherited_;  // forwarded with no location, unless one has come since
+  Timer inherited_end_;
   std::map<mesh::NeighbourId, Time> merging_until_;  // one at most for each neighbour
   // Dropped until their anchors have a next hop again.
   std::map<Ipv4, Anchor> off_trail_;

@@ -175,7 +175,7 @@ class Router::Parts final : babel::Speaker::Listener,
   void end_restart();
 
   std::map<Ipv4, Mac> served_before_;  // by the last daemon, until this one has caught up
-  std::set<Ipv4> used_before_;         // as Preserved::in_use
+  Preserved last_daemon_;              // during a graceful restart
   Time due_;
   std::optional<Upstreams> upstream_;  // none unless this is a border
 };

@@ -4,6 +4,7 @@
 """
 
 import contextlib
+import itertools
 import socket
 import time
 from dataclasses import dataclass
@@ -192,15 +193,16 @@ def test_a_restart_loses_nothing_when_the_new_daemon_dies_early(net: Network, di
     assert len(ids) == 3 and was_graceful(router)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new daemon has no route through an absent one")
-def test_a_restart_loses_nothing_when_a_neighbours_daemon_is_away(net: Network, district: District) -> None:
-    edge, middle, _ = district.routers
+@pytest.mark.parametrize("places", itertools.permutations(range(3), 2), ids=str)
+def test_a_restart_loses_nothing_when_a_neighbours_daemon_is_away(
+        net: Network, district: District, places: tuple[int, ...]) -> None:
+    first, second = (district.routers[place] for place in places)
     with district.losing_nothing():
-        edge.kill()
-        middle.kill()
-        edge.start()
-        edge.wait_ready()
-        middle.start()
+        first.kill()
+        second.kill()
+        first.start()
+        first.wait_ready()
+        second.start()
         net.settle(*district.routers)
 
 

@@ -49,6 +49,7 @@ void KernelForwarding::set_host(Ipv4 address, uint16_t entry) {
   const uint32_t index = parts_.pool.index(address);
   assert(index < parts_.pool.size());
   const uint16_t old = hosts_[index];
+  parts_.restart_file.ways().set_host(index, (entry & bpf::kLocal) == 0 ? entry : kSelf);
   publish(hosts_[index], entry);
   if ((old & bpf::kLocal) == 0) return;
   parts_.programs.tables().phones[old % bpf::kPhones] = 0;
@@ -105,6 +106,7 @@ void KernelForwarding::set_ways_out(Upstreams ways, Time now) {
 void KernelForwarding::take_over() {
   if (std::exchange(taken_over_, true)) return;
   parts_.restart_file.take_over();
+  parts_.next_hops.presume({});
   catch_up_with_last_flows();
   parts_.filters.take_over(parts_.netlink);
   publish(parts_.programs.tables().in_charge, 1);

@@ -28,6 +28,7 @@ class KernelForwarding final : public KernelFlows {
         parts_(parts),
         hosts_(parts.programs.hosts()) {
     parts_.netlink.show_done_in(&parts_.programs.tables().done_batch);
+    parts_.next_hops.presume(parts_.restart_file.take_addresses());
   }
   ~KernelForwarding() override { parts_.netlink.show_done_in(nullptr); }
   KernelForwarding(const KernelForwarding&) = delete;
@@ -54,6 +55,15 @@ class KernelForwarding final : public KernelFlows {
   }
   void preserve_pace(uint8_t neighbour, const Preserved::Pace& pace) override {
     parts_.restart_file.preserve_pace(neighbour, pace);
+  }
+  void preserve_link(LinkNumber number, const Preserved::Link& link) override {
+    parts_.restart_file.ways().set_link(number, link, parts_.next_hops.address_of(link.at));
+  }
+  void preserve_way(Anchor anchor, LinkNumber link) override {
+    parts_.restart_file.ways().set_way(anchor, link);
+  }
+  void preserve_default_way(bool v4, LinkNumber link) override {
+    parts_.restart_file.ways().set_default_way(v4, link);
   }
   void preserve_use(Ipv4 address, bool in_use) override {
     const uint16_t entry = hosts_[parts_.pool.index(address)];

@@ -12,7 +12,7 @@ struct Kernel {
       : pool(district),
         undo_path(std::move(undo_file)),
         programs(pool, border),
-        restart_file(restart_path, netlink),
+        restart_file(restart_path, netlink, pool),
         next_hops(netlink, programs),
         routes(netlink, next_hops, pool),
         forwarding({pool, netlink, programs, next_hops, routes, filters, restart_file}) {

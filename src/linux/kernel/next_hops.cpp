@@ -19,7 +19,26 @@ void NextHops::set_link(InterfaceId interface, const std::optional<MeshLink>& li
     entry.claimed.reset();
     entry.held_until = {};
     close(entry);
+    const auto presumed = presumed_.find(entry.hop);
+    if (!link || presumed == presumed_.end() || presumed->second.link != link->index) continue;
+    if (link->mac) set_mac(entry, *link, presumed->second.mac);
+    open(entry, link->index);
   }
+}
+
+HopAddress NextHops::address_of(const NextHop& hop) const {
+  const auto entry = std::ranges::find(entries_, hop, &Entry::hop);
+  if (entry != entries_.end() && entry->key)
+    return {static_cast<int>(entry->key->interface), entry->mac.value_or(Mac{})};
+  const auto presumed = presumed_.find(hop);
+  return presumed != presumed_.end() ? presumed->second : HopAddress{};
+}
+
+void NextHops::set_mac(Entry& entry, const MeshLink& own, Mac mac) {
+  if (std::exchange(entry.mac, mac) == mac) return;
+  std::ranges::copy(own.mac.value().bytes,
+                    std::ranges::copy(mac.bytes, tables_.hops[place_of(entry)].macs).out);
+  entry.told = netlink_.queue(add_neighbour(own.index, entry.hop.address, mac));
 }
 
 std::optional<InterfaceId> NextHops::interface_at(int index) const {
@@ -58,11 +77,7 @@ void NextHops::on_authentic(const NextHop& from, bool fresh) {
     entry.claimed = fresh || entry.mac == mac ? std::nullopt : mac;
     if (!fresh) return;
     entry.held_until = packet_.arrived + kMacHold;
-    if (std::exchange(entry.mac, mac) != mac) {
-      std::ranges::copy(own->mac->bytes,
-                        std::ranges::copy(mac->bytes, tables_.hops[place_of(entry)].macs).out);
-      entry.told = netlink_.queue(add_neighbour(own->index, from.address, *mac));
-    }
+    set_mac(entry, *own, *mac);
   }
   open(entry, own->index);
   if (!fresh) return;

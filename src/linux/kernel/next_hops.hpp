@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/host.hpp"
+#include "linux/kernel/kept_ways.hpp"
 #include "linux/kernel/links.hpp"
 #include "linux/kernel/programs.hpp"
 
@@ -28,6 +29,9 @@ class NextHops {
   std::optional<InterfaceId> interface_at(int index) const;
 
   bool knows(int link, const Ipv6& address) const;
+  // The last daemon's neighbours have these from when their interfaces are set, until they show others.
+  void presume(std::map<NextHop, HopAddress> addresses) { presumed_ = std::move(addresses); }
+  HopAddress address_of(const NextHop& hop) const;
 
   // Gives the kernel again each neighbour that it does not list.
   void compare(const std::vector<Neighbour>& listed);
@@ -72,6 +76,7 @@ class NextHops {
   Entry* find_or_add(const NextHop& hop);
   void vacate(Entry& entry);
   std::optional<Mac> mac_of_packet(int link, const Entry& from) const;
+  void set_mac(Entry& entry, const MeshLink& own, Mac mac);
   void open(Entry& entry, int interface);
   void close(Entry& entry);
   Entry* holder_of(const bpf::HopKey& key);
@@ -82,6 +87,7 @@ class NextHops {
   Netlink& netlink_;
   Programs& programs_;
   bpf::Tables& tables_;
+  std::map<NextHop, HopAddress> presumed_;
   std::vector<std::optional<MeshLink>> links_;  // up to the last that has been set
   struct {
     Time arrived;

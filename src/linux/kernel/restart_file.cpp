@@ -28,7 +28,7 @@ std::vector<T> read_up_to(const Fd& file, size_t count) {
 
 }  // namespace
 
-RestartFile::RestartFile(std::string path, Netlink& netlink) : path_(std::move(path)) {
+RestartFile::RestartFile(std::string path, Netlink& netlink, const Pool& pool) : path_(std::move(path)) {
   const std::vector<Link> links = read_links(netlink);
   const auto hub = std::ranges::find(links, kHubName, &Link::name);
   const std::string alias = hub != links.end() ? hub->alias : "";
@@ -42,9 +42,9 @@ RestartFile::RestartFile(std::string path, Netlink& netlink) : path_(std::move(p
   header_ = {.version = kVersion, .mark = header_.mark, .alive = now()};
   if (path_.empty()) return;
   const std::string name = unfinished(path_);
-  file_ =
-      Fd(check(open(name.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), "cannot write " + name));
+  file_ = Fd(check(open(name.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), "cannot write " + name));
   write(file_, 0, header_);
+  if (file_) ways_ = KeptWays(file_, kWaysAt, pool);
 }
 
 void RestartFile::remove(const std::string& path) {
@@ -90,9 +90,11 @@ void RestartFile::read_last(const std::string& hub_alias) {
   last.paces = read_up_to<Preserved::Pace>(file, bpf::kHops);
   for (const Preserved::Source& source : read_up_to<Preserved::Source>(file, kMaxAnchors))
     last.routers.push_back(source.id.value != 0 ? source : Preserved::Source{});
+  while (!last.routers.empty() && last.routers.back().id == RouterId{}) last.routers.pop_back();
   if (last.routers.empty() || last.routers.front().distance.retraction()) return;
   // The count makes this daemon's id, which no later one may have.
   if (pwrite(file.get(), &header_, sizeof header_, 0) != sizeof header_) return;
+  addresses_ = KeptWays::read(file, kWaysAt, last);
   found_ = std::move(last);
   last_file_ = std::move(file);
 }
@@ -105,6 +107,7 @@ void RestartFile::write(const Fd& file, size_t offset, const T& value) {
                                       std::strerror(errno)));
   remove(path_);
   file_ = {};
+  ways_ = {};
   last_file_ = {};
 }
 

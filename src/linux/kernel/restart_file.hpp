@@ -4,6 +4,7 @@
 
 #include "core/host.hpp"
 #include "linux/bpf/tables.hpp"
+#include "linux/kernel/kept_ways.hpp"
 #include "linux/kernel/links.hpp"
 
 namespace tidemesh::os {
@@ -13,13 +14,15 @@ namespace tidemesh::os {
 class RestartFile {
  public:
   // With no path, nothing is kept and no restart is graceful.
-  RestartFile(std::string path, Netlink& netlink);
+  RestartFile(std::string path, Netlink& netlink, const Pool& pool);
   static void remove(const std::string& path);
 
   // What the last daemon left, until take_over().
   const std::optional<Preserved>& found() const { return found_; }
   // The phones of a last daemon whose tables this one cannot use, as after an upgrade. Given once.
   std::map<Ipv4, Mac> take_served() { return std::exchange(served_, {}); }
+  // Those of its neighbours. Given once.
+  std::map<NextHop, HopAddress> take_addresses() { return std::exchange(addresses_, {}); }
   // Until when the last daemon ran, or the clock's start if it left no file.
   Time last_ran() const { return last_ran_; }
   // For the hub's alias. With no path, that has the router's id instead. Any thread may ask.
@@ -34,6 +37,7 @@ class RestartFile {
   // `place` is in bpf::Tables::phones. No address frees it.
   void preserve_delivery(uint32_t place, Ipv4 address = {}, Mac phone = {});
   void preserve_use(uint32_t place, bool in_use);
+  KeptWays& ways() { return ways_; }
   // Replaces the last daemon's file. Until then, a daemon that follows this one needs that file and not this
   // one's.
   void take_over();
@@ -41,8 +45,8 @@ class RestartFile {
   void poll(Time now);
 
  private:
-  // The file holds this, a Delivery for each place, a Preserved::Pace for each neighbour, and a
-  // Preserved::Source for each anchor. What was never written reads as zeros.
+  // The file holds this, a Delivery for each place, a Preserved::Pace for each neighbour, a
+  // Preserved::Source for each anchor, and the KeptWays. What was never written reads as zeros.
   struct Header {
     uint32_t version = 0;
     uint32_t restarts = 0;
@@ -58,6 +62,8 @@ class RestartFile {
   };
   static constexpr size_t kPacesAt = sizeof(Header) + bpf::kPhones * sizeof(Delivery);
   static constexpr size_t kSourcesAt = kPacesAt + bpf::kHops * sizeof(Preserved::Pace);
+  static constexpr size_t kWaysAt = 1 << 20;
+  static_assert(kSourcesAt + kMaxAnchors * sizeof(Preserved::Source) <= kWaysAt);
   static constexpr uint32_t kNoId = UINT32_MAX;
 
   void read_last(const std::string& hub_alias);
@@ -68,6 +74,8 @@ class RestartFile {
   Header header_;
   Fd file_;
   Fd last_file_;
+  KeptWays ways_;
+  std::map<NextHop, HopAddress> addresses_;
   std::optional<Preserved> found_;
   Time last_ran_;
   std::map<Ipv4, Mac> served_;

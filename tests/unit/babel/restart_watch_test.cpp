@@ -13,8 +13,8 @@ using testing::IsEmpty;
 // Two routers have been neighbours 0 and 1, and both links have just gone down.
 struct SilentNeighbours : testing::Test {
   SilentNeighbours() {
-    watch.on_up(0, RouterId::first_of(7));
-    watch.on_up(1, kSecond);
+    watch.on_up(0, RouterId::first_of(7), {});
+    watch.on_up(1, kSecond, {});
     watch.on_down(0);
     watch.on_down(1);
   }
@@ -27,15 +27,15 @@ struct SilentNeighbours : testing::Test {
 };
 
 TEST_F(SilentNeighbours, OneThatStartsAfreshHasGoneUnderItsOldNumberToo) {
-  watch.on_up(2, {kSecond.value + (1U << 20)});
+  watch.on_up(2, {kSecond.value + (1U << 20)}, {});
   EXPECT_THAT(gone, ElementsAre(1));
   context.timers.run(context.now + RestartWatch::kRestartTime);
   EXPECT_THAT(gone, ElementsAre(1, 0));
 }
 
 TEST_F(SilentNeighbours, OneThatHasKeptItsDistancesHasNot) {
-  watch.on_up(2, kSecond);
-  watch.on_up(3, {kSecond.value + 2});
+  watch.on_up(2, kSecond, {});
+  watch.on_up(3, {kSecond.value + 2}, {});
   EXPECT_THAT(gone, IsEmpty());
 }
 

@@ -19,24 +19,6 @@ TEST(ExpectedToFail, ATrailOutlastsACatchUpOfSixMinutes) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(net.next(0, beyond), 1), "beyond");
 }
 
-// Detours that the routers nearby have worked out still name the last daemon's numbers.
-TEST(ExpectedToFail, ALinkKeepsItsNumberThroughARestart) {
-  MeshNetwork net(3);
-  net.line();
-  const auto meet_first = [&](size_t other) {
-    net.cut(1, 2 - other);
-    net.run(2s);
-    net.mend(1, 2 - other);
-    net.run(2s);
-  };
-  meet_first(0);
-  const auto numbers = net.host(1).links;
-  ASSERT_EQ(numbers.size(), 2U);
-  net.start(1, default_settings(), {}, {}, net.context(1).id.after_restarts(1));
-  meet_first(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(net.host(1).links == numbers), "numbers");
-}
-
 // Router 0 reaches router 3 through router 1, and has a poor idle link to router 2, which is beside it too.
 TEST(ExpectedToFail, ATrailKeepsOffAPoorLinkThatIsNotItsLastHop) {
   int poor = 0;

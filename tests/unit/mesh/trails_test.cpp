@@ -31,6 +31,28 @@ TEST(Trails, KeepOffAPoorIdleLinkToADaemonThatHasStopped) {
   }
 }
 
+// Detours that the routers nearby have worked out still name the last daemon's numbers.
+TEST(Restarts, ALinkKeepsItsNumberThroughARestart) {
+  MeshNetwork net(3);
+  net.line();
+  const auto meet_first = [&](size_t other) {
+    net.cut(1, 2 - other);
+    net.run(2s);
+    net.mend(1, 2 - other);
+    net.run(2s);
+  };
+  meet_first(0);
+  const auto numbers = net.host(1).links;
+  ASSERT_EQ(numbers.size(), 2U);
+  Preserved last;
+  for (const auto& [number, hop] : numbers)
+    last.links[number] = {net.context(router_at(hop.value().address)).id, hop.value()};
+  net.start(1, default_settings(), {}, {}, net.context(1).id.after_restarts(1));
+  net[1].speaker.restore(last);
+  meet_first(2);
+  EXPECT_TRUE(net.host(1).links == numbers);
+}
+
 TEST(Trails, TheDefaultRoutesLastsWhileABorderTakesMinutesToCatchUp) {
   MeshNetwork net(3);
   net.line();
