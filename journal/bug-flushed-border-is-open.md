@@ -16,6 +16,7 @@ A packet from any other interface enters the district only with a priority that 
 | The priority alone | It guards phones, but not the LAN or the NAT. A flow table also passes it by. |
 
 **Going back.** 0.5.0's table turns no frame back, and is loaded while these programs still forward. They know its checks by their priority, and stop latching.
+With `uplink_check = "route"` there are no checks, and phones lost 1.5 to 3 s. So they now know its Babel packets likewise, and this release's have priority 23, which queues treat as 7 (`test_a_border_that_sends_no_checks_forwards_while_the_old_release_catches_up`).
 
 **Inner addresses.** The kernel's UDP and ping take a multicast frame. So `uplink_in` also replaces the first 32 bits of such a destination, in a way that keeps every checksum, and the table puts them back.
 

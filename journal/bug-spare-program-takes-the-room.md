@@ -8,4 +8,6 @@
 
 **Cost.** A router that has given it up falls back to the installed program, with the earlier update's settings.
 
-**Test.** `test_the_spare_program_gives_way_to_a_hold`. The history's and the leases' calls have none of their own.
+**Later,** the desk tester (a model) found that it still kept its room from bans, admissions and `restore`. Every file that `Disk` writes now comes first.
+
+**Test.** `test_the_spare_program_gives_way`. The history's and the leases' calls have none of their own.

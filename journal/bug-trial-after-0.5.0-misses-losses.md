@@ -6,6 +6,7 @@
 
 **Fix.** With no list, the router is taken to have been able to set up its interfaces. One that could not under 0.5.0 either now goes back, which is the side that can be undone.
 
-**Still open.** The first bundle's settings can leave out an interface that had a neighbour. The new program could read the earlier settings for the list, but would not know which interfaces mattered.
+**A mesh interface that the first bundle left out** still passed. The earlier settings do not say which interfaces mattered, but 0.5.0 leaves a permanent entry in the kernel for each neighbour. The trial's first start adds their interfaces to its note.
+A neighbour that had since gone counts too, and a tunnel with no MAC addresses does not.
 
-**Tests.** `test_a_trial_after_the_old_release_fails_at_an_interface_not_set_up`, and the expected failure after it. The first try used the tester's trigger, a filter of priority 1 on the uplink, which had meanwhile stopped being a fault.
+**Tests.** `test_a_trial_after_the_old_release_fails_at_an_interface_not_set_up`, and `test_a_trial_after_the_old_release_misses_no_interface_left_out`. The first try used the tester's trigger, a filter of priority 1 on the uplink, which had meanwhile stopped being a fault.

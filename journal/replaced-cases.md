@@ -374,3 +374,4 @@ Another reader (a model), who wrote none of them, judged these.
 |---|---|
 | `ABusyDayWearsLittleAndLosesOnlyItsLastMinutes` became `ABusyDayCostsAWriteEveryFiveSecondsAndLosesOnlyTheLastFive`. It is stricter on loss, and **looser on wear:** 145 MB a day in place of 3, which now bounds only the plain file. | No router can pass both the old bound and `APowerCutThatIsItselfTheSplitLosesNoAdmission` all day. |
 | `ABusyRouterSavesWhatARouterOutOfReachGave` has gone. `test_a_side_keeps_a_busy_portals_admissions_through_a_power_cut` cuts the link and the power together, 10 s after the last admission. | A router no longer looks at who is in reach. |
+| `test_a_lost_disk_gets_its_id_history_and_list_of_routers_back` sets its id by hand before the router runs. | As strict | It wrote the id into the backup afterwards, which is the damage that `restore` must refuse. |

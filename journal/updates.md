@@ -50,7 +50,9 @@ The neighbour waited 15 s and then shunned it for a minute. A router that has fo
 Routers passed on only the latest bundle, so such a router kept its old program and settings. Now a bundle that reaches wave 3 is *proven*, and gets a second name by a hard link.
 While the latest has stopped, a second spreader serves and fetches that file, and a router that runs something older installs it, with the usual trial. It is fetched before the stopped one, so that a link still gives only one share.
 
-It costs room for a second bundle while an update is under way. A router that runs into trouble with a live update drops it, and fetches it again if that update stops.
+The desk tester (a model) found the same harm while a bundle only waits, as for a lead that cannot run it: a new router had no portal. So that now holds until the latest reaches wave 3 (`test_a_new_router_gets_the_last_update_while_a_later_one_is_stuck`).
+
+It costs room for a second bundle while an update is under way. A router that lacks room for a live update drops it, and fetches it again if that update stops.
 
 Only this was built. Having the one spreader go back would break the rule that serials only rise, and needs a record of every stopped bundle. Keeping whatever a router has installed
 would spread, with no waves, a bundle that only the lead had tried.

@@ -11,6 +11,8 @@
 #include "commands/client.hpp"
 #include "commands/roster.hpp"
 #include "history/files.hpp"
+#include "leasing/store.hpp"
+#include "linux/io/room.hpp"
 #include "linux/io/state_files.hpp"
 #include "linux/io/watched_file.hpp"
 #include "upgrade/service.hpp"
@@ -30,6 +32,14 @@ bool met(const Backup& backup, uint32_t hardware) {
   const auto file = backup.files.find(os::kNeighboursFile.name);
   const auto neighbours = file == backup.files.end() ? std::nullopt : shell::RouterFile::parse(file->second);
   return neighbours && neighbours->contains(hardware);
+}
+
+// Up to 0.5.0 an id had no checksum, but the lease file's copy of it has.
+bool missing_from_its_ring(const Backup& backup, const IdentityFile& identity) {
+  const auto file = backup.files.find(os::kLeasesFile.name);
+  if (file == backup.files.end() || identity.checksum == IdentityFile::Checksum::right) return false;
+  const auto routers = leasing::Store::routers_in(file->second);
+  return !routers.empty() && !routers.contains(identity.hardware());
 }
 
 // The routes to this router's own last run may linger, and a router that has just started knows of nobody.
@@ -55,6 +65,10 @@ void decide_on_id(Backup& backup, const std::string& state_dir, const std::strin
   const auto file = backup.files.extract(os::kIdentityFile.name);
   const std::optional<IdentityFile> theirs = file ? IdentityFile::parse(file.mapped()) : std::nullopt;
   if (!theirs) return;
+  // A daemon that has just started on an empty disk has yet to write it.
+  for (const Time end = os::now() + kPatience;
+       os::is_absent(os::kIdentityFile.in(state_dir)) && os::now() < end;)
+    std::this_thread::sleep_for(50ms);
   const IdentityFile own = IdentityFile::parse(os::bytes_of(os::read_text(os::kIdentityFile.in(state_dir))))
                                .value_or(IdentityFile());
   if (theirs->mac == own.mac) return;
@@ -64,7 +78,7 @@ void decide_on_id(Backup& backup, const std::string& state_dir, const std::strin
         "another router seems to have made this backup; add --force to merge all but the id, or --take-id "
         "to take that too");
   if (foreign && if_foreign == IfForeign::all_but_the_id) return;
-  if (theirs->seems_damaged() && if_foreign != IfForeign::all) {
+  if ((theirs->seems_damaged() || missing_from_its_ring(backup, *theirs)) && if_foreign != IfForeign::all) {
     backup.damage.push_back(
         fmt::format("the id in identity, {}, seems damaged; if it is right, add --take-id",
                     shell::short_id(theirs->hardware())));
@@ -93,7 +107,8 @@ bool fits(uintmax_t bytes, const std::string& state_dir) {
   std::error_code absent;
   const uintmax_t leases = fs::file_size(state_dir + "/leases", absent);
   const fs::space_info disk = fs::space(state_dir);
-  return bytes + (absent ? 0 : 2 * leases) + std::min(kSpareRoom, disk.capacity / 4) <= disk.available;
+  return bytes + (absent ? 0 : 2 * leases) + std::min(kSpareRoom, disk.capacity / 4) <= disk.available ||
+         (os::remove_spare_program(state_dir) && fits(bytes, state_dir));
 }
 
 // Overwrites nothing of the daemon's. All is synced when this returns, and the daemon merges it within
@@ -152,8 +167,10 @@ void restore(const std::string& source, const std::string& control_socket, IfFor
   const os::Fd turn = take_turn(control_socket + ".restore");
   decide_on_id(backup, state_dir, control_socket, if_foreign);
   if (status.value("history_days", Json()) == 0) backup.history.clear();
-  // That daemon would leave the file unmerged, and so hold up every later restore.
-  if (status.at("version") == "0.5.0") backup.files.erase(os::kForgottenFile.name);
+  // That daemon would leave these unmerged, and so hold up every later restore.
+  if (status.at("version") == "0.5.0") {
+    for (const os::StateFile& file : {os::kForgottenFile, os::kAdmissionsFile}) backup.files.erase(file.name);
+  }
   hand_over(backup, state_dir);
   if (backup.files.contains(os::kIdentityFile.name))
     fmt::print("This router takes the backup's id. With an operator's key, enrol it anew under that id.\n");

@@ -71,6 +71,7 @@ void become_chosen_program(const shell::Hold& hold, const std::optional<shell::S
   if (slots) {
     const std::string program = slots->program_for_start(hold);
     hand_over(program, slots->on_trial(), argv);
+    slots->complete_note();
   }
   if (hold.on_trial()) become_holds_copy();
 }

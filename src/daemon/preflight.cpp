@@ -35,13 +35,6 @@ std::optional<Service> service_of(const Config& config, std::string_view if_chan
   return service;
 }
 
-void with_room(const std::string& state_dir, const std::function<void()>& copy) try {
-  copy();
-} catch (const std::system_error& error) {
-  if (error.code().value() != ENOSPC || !os::remove_spare_program(state_dir)) throw;
-  copy();
-}
-
 std::vector<Endpoint> endpoints_of(const Config& config) {
   std::vector<Endpoint> endpoints;
   for (const std::optional<Endpoint>& at : {config.metrics_listen, config.map_listen}) {
@@ -168,7 +161,7 @@ void begin_hold(const Hold& hold) {
   std::string program = hold.program().empty() ? Hold::kSelf : hold.program();
   // That can be read even if a package has since taken its place.
   if (service && service->process != 0) program = fmt::format("/proc/{}/exe", service->process);
-  with_room(config.state_dir, [&] { hold.begin(config.state_dir, program); });
+  os::with_room(config.state_dir, [&] { hold.begin(config.state_dir, program); });
 }
 
 void stage_change(const Hold& hold, const std::string& label) {
@@ -190,7 +183,7 @@ void stage_change(const Hold& hold, const std::string& label) {
   };
   service && service->process != 0 ? refuse_beyond_rights(*service, fresh, path, is_ours)
                                    : refuse_unusable_ports(fresh, is_ours);
-  with_room(fresh.state_dir, [&] {
+  os::with_room(fresh.state_dir, [&] {
     hold.stage(fresh.state_dir, {label, admin::terms_of(fresh.settings)}, text, fresh.settings.keys);
   });
 }

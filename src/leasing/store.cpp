@@ -55,6 +55,16 @@ Store::Store(Context& context, const table::Clock& clock, Bytes file)
   review_told();
 }
 
+boost::container::flat_set<uint32_t> Store::routers_in(Bytes file) {
+  boost::container::flat_set<uint32_t> routers;
+  for (const Bytes entry : store::read(file).entries) {
+    Reader in(entry);
+    if (in.u32() != 0) continue;
+    while (in.size() >= 3 && routers.size() < ownership::Ring::kMaxSeats) routers.insert(in.number(3));
+  }
+  return routers;
+}
+
 // The two files have different clocks.
 void Store::absorb(Bytes file) {
   Store other(context_, clock_, file);

@@ -39,6 +39,9 @@ class Store {
 
   Store(Context& context, const table::Clock& clock, Bytes file);
 
+  // The ring that a file lists, in which is the router that wrote it.
+  static boost::container::flat_set<uint32_t> routers_in(Bytes file);
+
   void carry(Spares& spares) { spares_ = &spares; }
   // Writes an ending, and replaces the file, which may have a spare copy of any claim that it ends.
   void end_spares(const Claim& ending);

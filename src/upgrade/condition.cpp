@@ -1,6 +1,7 @@
 #include "upgrade/condition.hpp"
 
 #include "linux/io/faults.hpp"
+#include "linux/kernel/routes.hpp"
 
 namespace tidemesh::shell {
 namespace {
@@ -13,6 +14,8 @@ constexpr const char* kBehind = "it has not caught up";
 constexpr const char* kAlone = "it reaches no other router";
 
 std::string no_longer(const std::string& service) { return "it no longer " + service; }
+
+std::string meshes_by(const std::string& name) { return "meshes by " + name; }
 
 std::string not_up(const Json& interface) { return interface.at("name").get<std::string>() + " is not up"; }
 
@@ -42,8 +45,7 @@ Condition Condition::of(const Json& status, const std::function<bool(InterfaceId
   InterfaceId mesh = 0;
   for (const Json& interface : status.at("interfaces")) {
     const Json& role = interface.at("role");
-    if (role == "mesh" && matters(mesh++))
-      services.push_back("meshes by " + interface.at("name").get<std::string>());
+    if (role == "mesh" && matters(mesh++)) services.push_back(meshes_by(interface.at("name")));
     if (role == "access" && interface.at("up") == true) services.emplace_back("serves phones");
   }
   if (status.at("uplink") == true) services.emplace_back("has a working uplink");
@@ -63,12 +65,23 @@ std::vector<std::string> Condition::losses_since(const Condition& before) const 
   for (const std::string& ailment : ailments) {
     if (std::ranges::count(before.ailments, ailment) == 0) losses.push_back(ailment);
   }
-  // 0.5.0 notes no services.
-  for (const std::string& service :
-       before.services.empty() ? std::vector<std::string>{kSetsUp} : before.services) {
+  for (const std::string& service : before.services) {
     if (std::ranges::count(services, service) == 0) losses.push_back(no_longer(service));
   }
   return losses;
+}
+
+std::vector<std::string> services_left_in_kernel() {
+  os::Netlink netlink;
+  std::vector<os::Neighbour> neighbours = os::read_neighbours(netlink);
+  std::erase_if(neighbours, [](const os::Neighbour& each) { return !each.address.link_local(); });
+  std::vector<std::string> services{kSetsUp};
+  for (const os::Link& link : os::read_links(netlink)) {
+    if (link.up && link.name != os::kHubName &&
+        std::ranges::count(neighbours, link.index, &os::Neighbour::link) > 0)
+      services.push_back(meshes_by(link.name));
+  }
+  return services;
 }
 
 ColdStart::Losses losses_after_boot(const Json& status, const Condition& before) {

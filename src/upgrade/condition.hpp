@@ -17,6 +17,9 @@ struct Condition {
   std::vector<std::string> losses_since(const Condition& before) const;
 };
 
+// 0.5.0 notes no services. But the kernel has its neighbours' addresses until the next daemon takes over.
+std::vector<std::string> services_left_in_kernel();
+
 // Without those that only routers far away can mend, for which the whole district would restart at once.
 ColdStart::Losses losses_after_boot(const Json& status, const Condition& before);
 

@@ -9,6 +9,7 @@
 
 #include "core/sealed.hpp"
 #include "linux/io/process.hpp"
+#include "upgrade/condition.hpp"
 
 namespace tidemesh::shell {
 namespace {
@@ -327,6 +328,13 @@ void Slots::begin_trial(const Note& note) const {
   fs::remove_all(folder_ + kFailed);
   fs::rename(folder_ + kNext, folder_ + kTrial);
   os::sync_folder(folder_);
+}
+
+void Slots::complete_note() const {
+  Note note = note_in(folder_ + kTrial);
+  if (!on_trial() || !note.services.empty()) return;
+  note.services = services_left_in_kernel();
+  save_fields(folder_ + kTrial + kNote, note);
 }
 
 // After the first step, a kill or a power cut only makes the trial begin again.

@@ -86,6 +86,8 @@ class Slots {
   bool has_trial() const;
   bool on_trial() const;  // this process
   Trial trial() const;
+  // For a trial that 0.5.0 began, before its daemon starts.
+  void complete_note() const;
   void pass_trial() const;
   void go_back(const std::string& why) const;
   // For the next start.

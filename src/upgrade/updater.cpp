@@ -138,10 +138,12 @@ void Updater::on_trouble(const std::string& error) {
   prepared_ = {};
   spreader().want_turn(false);
   if (load_at_ != kNever) return;
-  // The latest bundle may need its room, and the neighbours have it.
-  if (!waves_.waves.stopped) add_job([this] { fs::remove(slots_.proven().path()); }, log_if_any);
-  if (error.find(std::generic_category().message(ENOSPC)) != std::string::npos)
+  if (error.find(std::generic_category().message(ENOSPC)) != std::string::npos) {
+    lacked_room_for_ = waves_.serial;
+    // The neighbours have it.
+    if (!waves_.waves.stopped) add_job([this] { fs::remove(slots_.proven().path()); }, log_if_any);
     add_job([this] { os::remove_spare_program(os::folder_of(slots_.folder())); }, log_if_any);
+  }
   load_at_ = os::now() + retry_after_;
   retry_after_ = std::min(2 * retry_after_, kLastRetry);
 }
@@ -303,17 +305,16 @@ void Updater::keep_proven() {
   if (waves == Waves{Waves::kLast} && spreader().complete() &&
       std::exchange(kept_as_proven_, serial) != serial)
     add_job([this] { slots_.keep_as_proven(); }, log_if_any);
-  if (std::exchange(spreads_proven_, waves.stopped) != waves.stopped)
-    waves.stopped ? proven_.load() : proven_.spreader().pause();
+  // The waves may wait for days, and a new router needs the district's settings meanwhile.
+  const bool wanted = waves.stopped || (waves.open < Waves::kLast && lacked_room_for_ != serial);
+  if (std::exchange(spreads_proven_, wanted) != wanted) wanted ? proven_.load() : proven_.spreader().pause();
 }
 
 const Updater::Shelf* Updater::due() const {
   const Serial latest = spreader().manifest().serial;
-  if (waves_.waves.stopped) {
-    const admin::Spreader& proven = proven_.spreader();
-    return proven.manifest().serial < latest && step_with(proven) == Step::waiting ? &proven_ : nullptr;
-  }
-  if (step() != Step::waiting) return nullptr;
+  const admin::Spreader& proven = proven_.spreader();
+  if (proven.manifest().serial < latest && step_with(proven) == Step::waiting) return &proven_;
+  if (waves_.waves.stopped || step() != Step::waiting) return nullptr;
   const bool in_wave =
       waves_.lead || admin::wave_of(router_.status().id.hardware(), latest) <= waves_.waves.open;
   return in_wave ? &latest_ : nullptr;

@@ -97,6 +97,7 @@ class Updater {
   Shelf proven_{*this, slots_.proven(), &admin::Admin::proven_spreader};
   bool spreads_proven_ = false;
   admin::Serial kept_as_proven_{};
+  admin::Serial lacked_room_for_{};
   Slots::Contents contents_;
   SavedWaves waves_;
   SavedWaves saved_;

@@ -73,6 +73,8 @@ def test_a_restore_onto_a_full_disk_fails_and_loses_nothing(net: Network) -> Non
 
 def test_a_lost_disk_gets_its_id_history_and_list_of_routers_back(net: Network) -> None:
     keeper, dead = routers = net.line(2, history_days=1)
+    (keeper.folder / "state").mkdir()
+    keeper.write("state/identity", "02:00:00:12:34:56\n")
     net.start(*routers)
     phone = net.phone("phone", dead)
     address = phone.lease()
@@ -87,7 +89,7 @@ def test_a_lost_disk_gets_its_id_history_and_list_of_routers_back(net: Network) 
     dead.kill()
     keeper.run("mv state backup")
     # As 0.5.0 wrote it, with no checksum.
-    keeper.run("sed", "-i", "1s/.*/02:00:00:12:34:56/; /^checksum/,$d", "backup/identity")
+    keeper.run("sed", "-i", "/^checksum/,$d", "backup/identity")
     net.start(keeper)
     assert phone.mac not in history(then)
     assert restore(keeper, "backup").returncode == 0

@@ -50,24 +50,38 @@ def test_a_virtual_machine_is_known_by_its_uplink(net: Network) -> None:
     router.daemon.wait_for_output(f"started again as router {own}")
 
 
-def test_a_damaged_id_is_named_and_left_out(net: Network) -> None:
+WITHOUT_CHECKSUM = "/^checksum/,$d"
+
+
+def with_damaged_backup(net: Network, damage: str, by_hand: str = "") -> tuple[Router, str]:
+    """`damage` is a sed script for the backup's identity."""
     router, _ = net.line(2)
     router.run(f"ip link set {router.mesh[0]} address 7a:11:22:33:44:55")
     net.start(router)
+    if by_hand:
+        router.stop()
+        router.run(f"sed -i 1s/.*/{by_hand}/ state/identity")
+        net.start(router)
     backup = back_up(router)
-    router.run("sed -i 1s/55/54/ backup/identity")
+    router.run("sed", "-i", damage, "backup/identity")
     net.start(router)
+    return router, backup
+
+
+def test_a_damaged_id_is_named_and_left_out(net: Network) -> None:
+    router, backup = with_damaged_backup(net, "1s/55/54/")
     done = restore(router, backup)
     assert done.returncode == 1 and "identity" in done.stderr and id_of(router) == "334455"
 
 
+def test_damage_to_an_id_that_was_set_by_hand_under_the_last_release_is_named(net: Network) -> None:
+    router, backup = with_damaged_backup(net, f"1s/56/57/;{WITHOUT_CHECKSUM}", "02:00:00:12:34:56")
+    done = restore(router, backup)
+    assert done.returncode == 1 and "--take-id" in done.stderr and id_of(router) == "123456"
+
+
 def test_a_damaged_id_in_a_backup_without_its_checksum_is_named(net: Network) -> None:
-    router, _ = net.line(2)
-    router.run(f"ip link set {router.mesh[0]} address 7a:11:22:33:44:55")
-    net.start(router)
-    backup = back_up(router)
-    router.run("sed -i -e 1s/55/54/ -e /^checksum/,$d backup/identity")
-    net.start(router)
+    router, backup = with_damaged_backup(net, f"1s/55/54/;{WITHOUT_CHECKSUM}")
     done = restore(router, backup)
     assert done.returncode == 1 and "--take-id" in done.stderr and id_of(router) == "334455"
     assert restore(router, backup, "--take-id").returncode == 0
@@ -155,3 +169,14 @@ def test_a_restore_brings_no_history_to_a_router_that_must_keep_none(net: Networ
     assert restore(router, backup).returncode == 0 and not list(router.folder.glob("state/history/*"))
     router.run("mount --bind backup state")
     wait_for("a late disk's to go", lambda: not list(router.folder.glob("backup/history/*")))
+
+
+def test_a_restore_may_come_before_a_wiped_router_has_saved_its_id(net: Network) -> None:
+    router, _ = net.line(2)
+    net.start(router)
+    backup = back_up(router)
+    router.run("rm -r state")
+    router.program = ["strace", "-f", "-P", router.folder / "state/identity.new",
+                      "-einject=fsync:delay_enter=3s", *router.program]
+    router.start()
+    assert (done := restore(router, backup)).returncode == 0, done.stderr

@@ -1,6 +1,7 @@
 """From 0.5.0 to this release by 0.5.0's own `tidemeshctl update`, and back, under traffic."""
 
 import contextlib
+import re
 import shutil
 import socket
 import subprocess
@@ -11,7 +12,6 @@ import pytest
 
 from rig import BUILD, Network, Transfer, wait_for
 from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
-from rig.open_bug import open_bug, the_bug
 from rig.providers import calling
 from rig.state import kept_by
 from rig.switching import restart_after_switch, tidemeshd
@@ -158,14 +158,31 @@ def test_a_trial_after_the_old_release_fails_at_an_interface_not_set_up(net: Net
         assert "set up" in wait_for_steps(router, "next", went_back=1)["troubles"][0]["reason"]
 
 
-@open_bug("0.5.0 does not note which interfaces had neighbours")
-def test_a_trial_after_the_old_release_misses_no_interface_left_out(net: Network, desk: Desk) -> None:
+@pytest.mark.parametrize("had_neighbour", [True, False])
+def test_a_trial_after_the_old_release_misses_no_interface_left_out(net: Network, desk: Desk,
+                                                                    had_neighbour: bool) -> None:
     _, middle, _ = routers = net.line(3, operator_key=desk.key)
     middle.program = [OLD / "tidemeshd"]
-    net.start(*routers)
+    net.start(*routers[:3 if had_neighbour else 2])
     with supervised([middle]):
         middle.run(CTL, "update", desk.sign("next", f'mesh = ["{middle.mesh[0]}"]', trial_s=5))
         verdict = wait_for("a verdict",
                            lambda: {"installed", "went_back"} & set(progress(middle).get("routers", [])), 120)
-    with the_bug():
-        assert verdict == {"went_back"}
+    assert verdict == {"went_back" if had_neighbour else "installed"}
+
+
+def test_a_border_that_sends_no_checks_forwards_while_the_old_release_catches_up(net: Network) -> None:
+    border, lamp = add_border(net, add_internet(net), uplink_check="route"), net.router("lamp")
+    net.link(border, lamp)
+    net.start(border, lamp)
+    phone = net.phone("phone", lamp)
+    phone.lease()
+    phone.wait_to_ping(SERVER)
+    border.stop()
+    # It takes over only once it has caught up, and it is stopped long before that.
+    border.program = ["strace", "-ocalls", "-einject=sendmsg:signal=STOP:when=1", OLD / "tidemeshd"]
+    border.start()
+    calls = border.write("calls", "")
+    wait_for("its first Hello", lambda: re.search(r"sendmsg.*6696", calls.read_text()))
+    assert "unlatch" not in border.run("nft list ruleset")
+    phone.wait_to_ping(SERVER, 5)

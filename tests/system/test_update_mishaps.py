@@ -348,7 +348,8 @@ def test_a_router_that_could_not_start_again_keeps_running(net: Network, desk: D
     assert "isolate_phone" in wait_for_steps(router, "sound", unable=1)["troubles"][0]["reason"]
 
 
-def test_the_spare_program_gives_way_to_a_hold(net: Network, desk: Desk) -> None:
+@pytest.mark.parametrize("command", ["hold", "admit", "restore"])
+def test_the_spare_program_gives_way(net: Network, desk: Desk, command: str) -> None:
     router, _ = net.line(2, operator_key=desk.key)
     install(router)
     room = 2 * desk.sign("size").stat().st_size + 2 * desk.program.stat().st_size + (1 << 20)
@@ -356,7 +357,24 @@ def test_the_spare_program_gives_way_to_a_hold(net: Network, desk: Desk) -> None
     net.start(router)
     for number in [1, 2]:
         update(desk, [router], number)
-    assert tidemeshd(router, "--hold") == ""
+    if command == "hold":
+        assert tidemeshd(router, "--hold") == ""
+    else:
+        router.attempt("tar cf backup --exclude update state")
+        router.attempt("dd if=/dev/zero of=state/filler bs=4k")
+        router.run(CTL, command, "backup" if command == "restore" else "02:00:00:00:99:01")
+
+
+def test_a_new_router_gets_the_last_update_while_a_later_one_is_stuck(net: Network, desk: Desk) -> None:
+    lead, other, new = routers = net.line(3, operator_key=desk.key, link_kbps=FAST)
+    net.start(lead, other)
+    update(desk, [lead, other], 1)
+    wait_for("the last wave", lambda: ("wave", 3) in progress(other).items())
+    lead.run(CTL, "update", desk.sign("bad", package=desk.compile("int main() { return 1; }")))
+    wait_for("it to spread", lambda: ("label", "bad") in progress(other).items())
+    new.start()
+    with supervised(routers):
+        wait_for_settings(new, 1)
 
 
 def test_the_settings_that_a_router_falls_back_to_erase_no_history(net: Network, desk: Desk) -> None:

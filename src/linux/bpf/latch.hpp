@@ -32,4 +32,11 @@ INLINE void heed_check(__sk_buff* frame) {
     tables.unlatched = 1;
 }
 
+// One with `uplink_check = "route"` sends no checks.
+INLINE void heed_babel(__sk_buff* frame, const Packet& packet) {
+  if (frame->ingress_ifindex == 0 && priority_of(frame) == kFormerBabelPriority &&
+      packet.ports(frame) >> 16 == kBabelPort)
+    tables.unlatched = 1;
+}
+
 }  // namespace tidemesh::bpf

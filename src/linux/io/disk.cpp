@@ -1,6 +1,7 @@
 #include "linux/io/disk.hpp"
 
 #include "base/chore.hpp"
+#include "linux/io/room.hpp"
 
 namespace tidemesh::os {
 namespace {
@@ -55,17 +56,23 @@ Disk::Receipt Disk::save(const std::string& path, Buffer bytes) {
   File& file = files_[path];
   WatchedFile* const watched = file.watched ? &*file.watched : nullptr;
   return ask(file, [path, watched, bytes = shared(std::move(bytes))]() -> std::optional<Buffer> {
-    make_folders(folder_of(path), 0700);
-    if (watched != nullptr) return watched->replace(*bytes);
-    save_durably(path, *bytes);
-    return std::nullopt;
+    std::optional<Buffer> found;
+    with_room(folder_of(path), [&] {
+      make_folders(folder_of(path), 0700);
+      if (watched == nullptr) return save_durably(path, *bytes);
+      found = watched->replace(*bytes);
+    });
+    return found;
   });
 }
 
 Disk::Receipt Disk::append(const std::string& path, Buffer bytes) {
   File& file = files_[path];
-  return ask(file,
-             [&watched = file.watched, bytes = shared(std::move(bytes))] { return watched->append(*bytes); });
+  return ask(file, [path, &watched = file.watched.value(), bytes = shared(std::move(bytes))] {
+    std::optional<Buffer> found;
+    with_room(folder_of(path), [&] { found = watched.append(*bytes); });
+    return found;
+  });
 }
 
 Disk::Receipt Disk::add(const std::string& name, Worker::Job job) {

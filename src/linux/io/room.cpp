@@ -28,6 +28,13 @@ bool remove_spare_program(const std::string& state_dir) {
   return !std::filesystem::equivalent(spare, "/proc/self/exe", absent) && unlink(spare.c_str()) == 0;
 }
 
+void with_room(const std::string& state_dir, const std::function<void()>& write) try {
+  write();
+} catch (const std::system_error& error) {
+  if (error.code().value() != ENOSPC || !remove_spare_program(state_dir)) throw;
+  write();
+}
+
 bool remove_dispensable_files(const std::string& state_dir) {
   bool removed = remove_spare_program(state_dir);
   for (const char* name : {kTableCopy, "/update/bundle", "/update/proven"})

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 
 // A router grants nothing while its disk is full, so every other file in `state_dir` gives way to the leases.
@@ -16,6 +17,8 @@ int64_t size_of(const std::string& path);
 
 // That of the update before the last, which only a fallback would need. False if it freed no room.
 bool remove_spare_program(const std::string& state_dir);
+// If the disk is too full for `write`, that program goes, and it is tried again.
+void with_room(const std::string& state_dir, const std::function<void()>& write);
 
 // Removes the files that a router can do without. False if there were none.
 bool remove_dispensable_files(const std::string& state_dir);
