@@ -40,5 +40,16 @@ A router of 0.5.0 sends no receipt, and so gets those pages five times.
 
 ## Still open
 
-- **Downloads that stall in a crowd.** One simulated `crowd --routers 100 --phones 2000 --seconds 40 --seed 23413` had five stalls of over 5 s in 65, with no refusal or inquest. All were at the one phone with 86 downloads.
-  The one that never resumed had stopped 6 s before its roam, and its time ran out 3 s after. That points to TCP's backoff within a phone's share, and not to exits. Real daemons were not traced.
+- **A listener whose ends no router in reach has.** The tester who kept the record (a model) saw some 70 such hangs in three recordings, and 0.5.0 has them too. Either its router lost power with its border,
+  or it walked across a split. No fix was tried. Borders could copy the ends of lasting connections to each other, as they do calls, but they keep only fingerprints, and connections are far more numerous.
+- **Prods that miss.** A tester (a model) found that the four for an untranslated connection are spent though the phone is away, and that a new daemon cannot tell that a border rebooted before it started.
+  They should go on until the phone answers, but a prod dates the flow just as its answer does.
+- **Downloads that stall in a crowd.** `crowd --routers 60 --phones 1500 --seconds 40 --seed 23413` was simulated on three seeds:
+
+  | | Stalls of over 3 s at a roam | Not over when the download's time ran out |
+  |---|---|---|
+  | As built | 24 | 6 |
+  | With no lowered windows | 29 | 11 |
+
+  All were at the one phone with dozens of downloads, and nearly all had begun before its roam. Senders timed out up to five times running, or more. So the cause is TCP's backoff, where a phone's share
+  holds fewer segments than it has connections. The longest lasted 36 s, to the run's end. A fix would share a phone's queue among its flows. Real daemons were not traced.

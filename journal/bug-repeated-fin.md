@@ -10,5 +10,6 @@ it knows to be half closed their state and their two hours back.
 **Not chosen.** A longer `TIME_WAIT` would keep every closed connection. Hiding the repeat from connection tracking would mean rewriting it before and after the NAT, in both directions.
 
 **Cost.** A thread walks the table every 40 s, with up to two lookups for each closed connection. That was not measured. A daemon that stops within 40 s of the repeat does not mend it.
+If the border's record missed the first FIN, a closed connection is kept for two hours too. A tester (a model) saw that in IPv6, after a restart between the two FINs, and for 12 to 18 of 200 that closed at once.
 
 **Tests.** `ARepeatedFinLeavesAConnectionHalfClosed`, and `test_a_half_closed_connection_is_kept_though_its_fin_was_repeated` for both ends, families and kernels.

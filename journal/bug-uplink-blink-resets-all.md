@@ -11,6 +11,6 @@ At first any address that remained, such as one for the modem's page, made the l
 
 **Cost.** Until an old address's translations are deleted, a rule drops their packets. That is a lookup for each IPv4 packet that leaves; not measured.
 
-**What is left.** A connection that was opened under 0.5.0 is still lost at a blink. Linux offers no way to change how an entry was translated, short of deleting and making it.
+Connections that began under 0.5.0 needed [a fix of their own](bug-blink-ends-masqueraded-connections.md).
 
 **Tests.** `test_tracking.py`.

@@ -14,3 +14,5 @@
 So such a window either goes back or never shrinks. The border lets it go back, by under a unit.
 
 **A second reader (a model)** finds no limit here. That argument leaves acknowledgements as they are. A border could hold them back until they have advanced by a unit, or lower the scale in the SYN, which it sees. Either may cost more than it gains.
+
+To hold one back safely, the border must have passed on enough data to draw another, and must let every repeated one through. That was not built.

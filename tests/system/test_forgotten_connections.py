@@ -12,7 +12,9 @@ import pytest
 
 from rig import Network, Phone, Router
 from rig.border import SERVER, SERVER6
+from rig.open_bug import open_bug, the_bug
 from rig.providers import Providers, connect
+from test_tracking import DEAF_TO_TCP
 
 TCP_RTO_MAX_MS = 44
 NETLINK_NETFILTER = 12
@@ -120,6 +122,20 @@ def test_a_phone_that_only_listens_is_told_of_a_lost_translation(
             near.recv(1)
 
 
+@pytest.mark.long
+@open_bug("only its router and its border knew the connection's ends")
+def test_a_listener_is_told_though_its_router_lost_power_with_its_border(net: Network) -> None:
+    district = Providers(net)
+    phone = district.start()
+    near, far = connect(district.server, SERVER, phone)
+    with near, far:
+        for router in [district.lamps[0], district.borders[0]]:
+            lose_power(router)
+        phone.wait_to_ping(SERVER)
+        with the_bug():
+            assert select.select([near], [], [], 40)[0]
+
+
 def test_a_listener_that_has_roamed_is_told_that_the_only_border_has_rebooted(net: Network) -> None:
     district = Providers(net)
     border = district.borders[0]
@@ -168,6 +184,23 @@ def test_a_listener_in_ipv6_goes_on_after_its_border_has_lost_power(net: Network
         lose_power(border)
         far.send(b"news")
         assert near.recv(9) == b"news"
+
+
+@pytest.mark.long
+@open_bug("its prods are spent in five seconds, answered or not")
+def test_a_listener_in_ipv6_goes_on_though_it_was_away_when_its_border_lost_power(net: Network) -> None:
+    district = Providers(net)
+    phone = district.start()
+    near, far = connect(district.server, SERVER6, phone)
+    with near, far:
+        phone.run("nft -f -", stdin=DEAF_TO_TCP)
+        lose_power(district.borders[2])
+        phone.wait_to_ping(SERVER6)
+        time.sleep(15)  # the length of its absence
+        phone.run("nft delete table inet deaf")
+        far.send(b"news")
+        with the_bug():
+            assert select.select([near], [], [], 40)[0]
 
 
 def test_an_uplink_that_loses_one_address_keeps_the_connections_of_another(net: Network) -> None:
