@@ -21,8 +21,8 @@ A second reader (a model) accepts only the third.
 | A waiting phone is silent | A limit, for TCP too, which need not have sent anything during its visit. |
 | A stream at a roam | No limit if the last router had the phone under 2 s before, and the border has been gone for 30 s. So short a visit does not count as reach, and the stream may go at once in both. |
 
-**For whoever mends the first.** A waiting flow's entry has one spare bit, which now means both "unanswered" and "may leave". A border's restart hides it for up to 3 s while its kernel still answers, so those two must be kept apart.
-The lab's check must also stop counting such a flow as open. **The last** needs the time of the phone's latest frame in a handover. Idle times will not do, since answers date flows too.
+[The first](bug-new-flows-stick-to-a-dead-provider.md#a-border-that-has-just-died) and [the last](bug-new-stream-waits-for-a-border-that-is-off.md) have since been mended as that reader said.
+The lab now lets an unanswered flow move if its exit failed in its first 2 s. For that reason alone, `unanswered-flow-leaves-by-a-paused-border` and the first two scenarios below now hold. Their flows move as before.
 
 ## More flows that move
 
@@ -36,3 +36,9 @@ No limit has been accepted for these, so they are known issues. The explorer fou
 | `quiet-call-returns-to-a-paused-router` | What [the test of rhythm](returns-rivals-and-strangers.md#a-return-to-a-stopped-daemon) leaves open | 20 of 20, and none without the pause | With no layer 2 update, the kernel takes a quiet call for new. |
 
 The unreported return had left the known issues in f0b7bfcc with no fix. Its [other form](browsing-phones.md#ten-minutes), a call that sends before its ARP request, has no test.
+
+## Proposed, and not yet read
+
+| Case | One history | Its twin | What a router does |
+|---|---|---|---|
+| `call-between-borders-that-never-met` | A border has never heard of any other. Its phone is off the air for 3 s, and begins a stream as it returns. That must work in 2 s. | The phone spent those seconds at another border, where the stream began. It must be kept for 30 s. | It goes at once. Otherwise every district with one border would hold such streams. |

@@ -12,6 +12,7 @@ constexpr Duration kLook = 100ms;
 constexpr Duration kMoment = 400ms;
 // Links lose a few by themselves.
 constexpr uint32_t kMostSyns = 5;
+constexpr Duration kFirstMoments = 2s;
 
 // Judges one connection, from its events in order.
 class Life {
@@ -94,12 +95,22 @@ class Life {
     return false;
   }
 
+  // Its exit failed in its first moments, and it has had no answer. To the routers it is a handshake that
+  // never got out, which is owed another exit.
+  bool never_began(const ConnectionEvent& event) const {
+    if (event.kind != Kind::moved || !event.unanswered) return false;
+    for (Duration at = opening_->t; at < std::min(event.t, opening_->t + kFirstMoments); at += kLook) {
+      if (!works(at)) return true;
+    }
+    return false;
+  }
+
   // A fault excuses nothing once the connection has worked again.
   void on_reset(const ConnectionEvent& event) {
     const Duration since = event.t - event.silence - timeline_.reach_limit();
     // The border's NAT has forgotten it, which may show at any later packet.
     if (timeline_.lost_power(exit(), opening_->t - kLook, event.t) || long_lost(since, event.t) ||
-        met_a_clone(event.t)) {
+        met_a_clone(event.t) || never_began(event)) {
       inquiry_.saw("resets_excused");
       inquiry_.saw("connections_ended", event.kind == Kind::ended);
     } else if (event.kind == Kind::ended) {

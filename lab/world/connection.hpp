@@ -10,11 +10,12 @@ struct Connection {
   uint16_t host_port = 0;
   Outside outside;  // it has no uplink until a packet has left
   Time heard;       // the host's latest packet of it, or else the phone's first
+  bool unanswered = false;
 
   bool open() const { return outside.uplink != kNone; }
 
   void note(Log& log, Time now, PhoneIndex phone, RouterIndex router, ConnectionEvent::Kind kind) const {
-    log.connections.push_back({now - Time{}, kind, router, phone, port, host_port, now - heard});
+    log.connections.push_back({now - Time{}, kind, router, phone, port, host_port, now - heard, unanswered});
   }
 
   // The host has a packet of it. Returns false if that resets it.

@@ -178,7 +178,12 @@ void Prober::on_address_changed() {
 void Prober::on_arrived(ProbeId probe, RouterIndex uplink) {
   if (uplink != kNone) uplink_ = uplink;
   const auto task = std::ranges::find(tasks_, probe.series, &Task::number);
-  if (task == tasks_.end() || task->since == kNever) return;
+  if (task == tasks_.end()) return;
+  for (Task& each : tasks_) {
+    if (!task->series.upstream && each.connection.port == task->connection.port)
+      each.connection.unanswered = false;
+  }
+  if (task->since == kNever) return;
   if (task->series.stream() && (task->series.kind != Kind::reroute || now() < task->since)) return;
   if (task->series.kind == Kind::handover) {
     on_handover_probe(*task, probe.number);
@@ -225,7 +230,7 @@ void Prober::send_on_connection(Task& task) {
   Connection& connection = task.connection;
   if (!connection.open()) {
     if (connection.port == 0 || now() - connection.heard >= kConnectAgain)
-      connection = {ephemeral_port(connections_++), kConnectionPort, {}, now()};
+      connection = {ephemeral_port(connections_++), kConnectionPort, {}, now(), true};
   } else if (phone_.associated() && now() - std::max(connection.heard, task.waited_at) >= kImpatience) {
     connection.note(phone_.site().shard().log(), now(), phone_.index(), here(),
                     ConnectionEvent::Kind::waited);

@@ -135,7 +135,8 @@ struct ConnectionEvent {
   PhoneIndex phone = 0;
   uint16_t port = 0;
   uint16_t host_port = 0;
-  Duration silence{};  // since it last worked
+  Duration silence{};       // since it last worked
+  bool unanswered = false;  // it is of datagrams, and none has reached the phone
 
   auto operator<=>(const ConnectionEvent&) const = default;
 };

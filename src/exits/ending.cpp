@@ -45,16 +45,19 @@ void Exits::call_out(Guest& guest) {
   const std::vector<Flow> flows = forwarding_.flows(FlowSide::hosted, guest.address);
   forget_renewed(guest, flows);
   bool waits = false;
+  bool hangs = false;
   for (const Flow& flow : flows) {
     if (!has_phone_probed(flow) || !guest.waits.has(flow.fingerprint)) continue;
     waits = true;
+    const Duration waited = guest.waits.waited(flow.fingerprint, context_.now);
+    // Most datagram flows are over long before they lapse, and a lost border leaves some to every phone.
+    hangs = hangs || flow.tcp() || flow.idle <= waited;
     // The exit that it waits for is only a hint.
-    if (flow.ends && !flow.closing &&
-        guest.waits.waited(flow.fingerprint, context_.now) >= kLongerThanRestart)
+    if (flow.ends && !flow.closing && waited >= kLongerThanRestart)
       inquests_.open({guest.address, *flow.ends});
   }
   if (!waits) return;
-  if (guest.phone != Mac{}) probe_(guest.phone, guest.address);
+  if (hangs && guest.phone != Mac{}) probe_(guest.phone, guest.address);
   context_.after(guest.calling_out, kCallOutEvery, [this, &guest] { call_out(guest); });
 }
 

@@ -10,6 +10,7 @@ constexpr uint32_t kSweepsBetweenReadings = 256;
 constexpr Duration kKeptForHeir = 5s;
 constexpr Duration kKeptForPhone = 3min;
 constexpr Duration kLongestCatchUp = 10s;
+constexpr Duration kTimeToRejoin = 500ms;
 constexpr Duration kNextTurn = 1ms;
 
 // The far end knows a connection by the exit that it has used last. A lone SYN may have been repeated since.
@@ -21,13 +22,14 @@ bool outdates(const Flow& news, const Flow& known) {
 
 }  // namespace
 
-Exits::Exits(Context& context, mesh::Mesh& mesh, mesh::Borders& borders, Ipv4 outbound, Probe probe)
+Exits::Exits(Context& context, mesh::Mesh& mesh, mesh::Borders& borders, Ipv4 outbound, Probe probe,
+             Mirror::IsCutOff is_cut_off)
     : context_(context),
       mesh_(mesh),
       forwarding_(context.host.forwarding()),
       probe_(std::move(probe)),
       outlook_(context, borders),
-      ledger_(context, mesh, borders),
+      ledger_(context, mesh, borders, std::move(is_cut_off)),
       canvass_(context, mesh, borders, ledger_, std::bind_front(&Exits::on_let_out, this)),
       inquests_(context, mesh, outlook_, std::bind_front(&Exits::review_soon, this)),
       herald_(context, mesh, ledger_, [this](const Orphans& orphans) { on_message(context_.id, orphans); }),
@@ -103,8 +105,10 @@ void Exits::on_stalled(Duration stall) {
   if (stall < kMissesRoams) return;
   resumed_ = context_.now;
   behind_until_ = std::max(behind_until_, resumed_ + std::min(stall, kLongestCatchUp));
+  if (stall < kShortestVisit) return;
+  rejoins_by_ = context_.now + kTimeToRejoin;
   // Nobody saw whether the phones went on waiting here.
-  if (stall < kShortestVisit || !outlook_.divided()) return;
+  if (!outlook_.divided()) return;
   for (auto& [address, guest] : guests_) guest.waits.restart(context_.now);
 }
 

@@ -40,7 +40,8 @@ class Exits {
   using Probe = std::function<void(Mac phone, Ipv4 address)>;
 
   // The router's own flows come from `outbound`.
-  Exits(Context& context, mesh::Mesh& mesh, mesh::Borders& borders, Ipv4 outbound, Probe probe);
+  Exits(Context& context, mesh::Mesh& mesh, mesh::Borders& borders, Ipv4 outbound, Probe probe,
+        Mirror::IsCutOff is_cut_off = {});
 
   void on_arrived(const Arrival& arrival);
   // To a probe.
@@ -196,6 +197,7 @@ class Exits {
   Time loss_found_ = Time::min();      // of guesses
   Time heralded_until_ = Time::min();  // a border has more to say unasked
   Time resumed_ = Time::min();
+  Time rejoins_by_ = Time::min();    // a long stall takes every link down for a moment
   Time behind_until_ = Time::min();  // a phone that seems to have stayed may have been away
   bool inheritance_swept_ = false;
   Timer starting_;

@@ -49,8 +49,8 @@ Tracked tracked_for(Forwarding& forwarding, const AskTracking& question) {
   return answer;
 }
 
-Ledger::Ledger(Context& context, mesh::Mesh& mesh, const mesh::Borders& borders)
-    : context_(context), mesh_(mesh), mirror_(context, mesh, borders) {
+Ledger::Ledger(Context& context, mesh::Mesh& mesh, const mesh::Borders& borders, Mirror::IsCutOff is_cut_off)
+    : context_(context), mesh_(mesh), mirror_(context, mesh, borders, std::move(is_cut_off)) {
   context_.after(sweeping_, kBetweenSweeps, [this] { sweep(); });
 }
 

@@ -17,7 +17,7 @@ class Ledger {
     size_t flows = 0;
   };
 
-  Ledger(Context& context, mesh::Mesh& mesh, const mesh::Borders& borders);
+  Ledger(Context& context, mesh::Mesh& mesh, const mesh::Borders& borders, Mirror::IsCutOff is_cut_off = {});
 
   bool knows_of(Ipv4 address) const;
   // For as many of the first addresses as fit one message.

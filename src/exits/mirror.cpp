@@ -28,10 +28,11 @@ bool has_room(const Map& map, size_t most, Ipv4 address) {
 
 }  // namespace
 
-Mirror::Mirror(Context& context, mesh::Mesh& mesh, const mesh::Borders& borders)
+Mirror::Mirror(Context& context, mesh::Mesh& mesh, const mesh::Borders& borders, IsCutOff is_cut_off)
     : context_(context),
       mesh_(mesh),
       borders_(borders),
+      is_cut_off_(std::move(is_cut_off)),
       bytes_(kBytesPerSecond * context.settings.link_kbps, 2 * mesh::kMaxPayload) {}
 
 bool Mirror::is_needed() const {
@@ -79,7 +80,14 @@ void Mirror::forget_the_lapsed() {
     if (lapsed) log_.erase(each.second.serial);
     return lapsed;
   });
+  // A call may go on beyond a split for as long as its phone stays there.
+  for (auto& [name, copy] : copies_) {
+    if (is_cut_off_ && std::ranges::count(borders_.absent(), copy.exit) > 0 &&
+        is_cut_off_(std::get<Ipv4>(name)))
+      copy.hidden = context_.now;
+  }
   std::erase_if(copies_, [&](const auto& each) {
+    if (each.second.hidden > context_.now - kDatagramLife) return false;
     // By then it would have lapsed on this side, and a new socket may have its port.
     const mesh::Borders::Entry* border = borders_.find(each.second.exit);
     const bool long_lost = border != nullptr && border->lost < context_.now - kDatagramLife;

@@ -14,7 +14,10 @@ class Mirror {
   static constexpr size_t kMostCopies = 65'536;
   static constexpr size_t kMostOfAddress = 256;
 
-  Mirror(Context& context, mesh::Mesh& mesh, const mesh::Borders& borders);
+  // Whether the phone was last seen at a router that is out of reach.
+  using IsCutOff = std::function<bool(Ipv4 address)>;
+
+  Mirror(Context& context, mesh::Mesh& mesh, const mesh::Borders& borders, IsCutOff is_cut_off = {});
 
   // This router is one of several borders, and translates.
   bool is_needed() const;
@@ -38,6 +41,7 @@ class Mirror {
   struct Copy {
     Time used;
     ExitId exit = 0;
+    Time hidden = Time::min();  // when its border and its phone were last both out of reach
   };
   struct Peer {
     uint32_t heard = 0;  // a serial
@@ -55,6 +59,7 @@ class Mirror {
   Context& context_;
   mesh::Mesh& mesh_;
   const mesh::Borders& borders_;
+  IsCutOff is_cut_off_;
   std::map<Name, Own> own_;
   std::map<uint32_t, Name> log_;    // those that are calls, by serial
   std::map<Name, Copy> copies_;     // all borders' calls

@@ -85,7 +85,10 @@ bool Exits::all_have_answered(const Guest& guest) const {
 
 // A trail may still lead to some border, which would take an old call for new.
 bool Exits::has_nobody_to_ask(const Guest& guest) const {
-  return context_.now < guest.doubted_until && outlook_.binds(true) && outlook_.choice().last;
+  if (context_.now >= guest.doubted_until || !outlook_.binds(true) || outlook_.borders().best(true))
+    return false;
+  const ExitChoice choice = outlook_.choice();
+  return choice.last || choice.best[1];
 }
 
 bool Exits::may_have_unknown_flows(const Guest& guest) const {

@@ -146,6 +146,7 @@ Time Exits::seek_flows(Guest& guest) {
   if (const Time answered = canvass_.done_at(guest.address); answered != kNever)
     done = std::max(done, answered - kLoneDatagramSpares);
   done = std::max(done, allow_for_herald(guest));
+  if (outlook_.lacks_border()) done = std::max(done, rejoins_by_);
   if (now < done) return std::min({done, reminder, needed > now ? needed : kNever});
   // A late daemon first reads what has come meanwhile, and only then runs its timers.
   if (guest.review.due() <= now && !canvass_.all_answered(guest.address)) return now;

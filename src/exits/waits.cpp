@@ -7,14 +7,22 @@ namespace {
 constexpr Duration kOverflowPatience = 1s;
 // One that has gone unanswered for longer may expect no answer.
 constexpr Duration kYoung = 3s;
+// An exit that is out of reach may only be restarting, and still bring an answer.
+constexpr Duration kTimeToAnswer = 400ms;
 
-// It has never been answered, and so may have begun after its provider failed. An exit that is down or out of
-// reach may only be restarting, and still carry it.
-bool may_try_another(const Flow& flow, const Outlook& outlook) {
-  if (!flow.opening || flow.tcp() || !flow.exit) return false;
+// From when a flow may take another exit at its next try. It has never been answered, and so may have begun
+// after its exit failed. One that is down may only be restarting.
+Time may_try_another_at(const Flow& flow, const Outlook& outlook) {
+  if (!flow.opening || flow.tcp() || !flow.exit) return kNever;
   const mesh::Borders::Entry* exit = outlook.borders().find(*flow.exit);
-  return (flow.idle < kYoung || flow.state == Flow::State::waiting) && exit != nullptr && exit->anchor &&
-         exit->upstream.of(flow.v4()) == Upstream::doubtful && !outlook.trusts(*flow.exit, flow.v4());
+  if (exit == nullptr || (flow.idle >= kYoung && flow.state != Flow::State::waiting)) return kNever;
+  if (!exit->anchor) {
+    const bool has_choice = outlook.borders().best(flow.v4()) && exit->lost != kNever;
+    return has_choice ? exit->lost + kTimeToAnswer : kNever;
+  }
+  const bool doubted =
+      exit->upstream.of(flow.v4()) == Upstream::doubtful && !outlook.trusts(*flow.exit, flow.v4());
+  return doubted ? Time::min() : kNever;
 }
 
 // No exit is known to work for it, and a phone that is told would go on in IPv4.
@@ -67,7 +75,8 @@ Time Waits::judge(std::span<Flow> flows, const Outlook& outlook, Time now) {
     if (flow.overflow() && flow.tcp() && flow.exit)
       flow.half_closed = !outlook.welcomes(*flow.exit, flow.v4());
     const Time since = now - waited(flow.fingerprint, now);
-    const bool may_leave = may_try_another(flow, outlook);
+    const Time may_leave_at = may_try_another_at(flow, outlook);
+    const bool may_leave = now >= may_leave_at;
     const bool stray = !flow.exit && (flow.state == Flow::State::open || !outlook.wraps());
     // A stray may have had a way out, along a trail or at another router, and must not hang for ever.
     const bool lost = stray ? flow.v4() && !flow.overflow() && outlook.stranded()
@@ -84,6 +93,11 @@ Time Waits::judge(std::span<Flow> flows, const Outlook& outlook, Time now) {
       continue;
     }
     still[flow.fingerprint] = since;
+    // It stays open, so that the kernel goes on looking for its first answer.
+    if (!may_leave && may_leave_at != kNever) {
+      next = std::min(next, may_leave_at);
+      continue;
+    }
     if (!stray) flow.opening = may_leave;
     const Flow::State meanwhile = stray ? Flow::State::open : Flow::State::waiting;
     flow.state = now < limit ? meanwhile : Flow::State::ended;

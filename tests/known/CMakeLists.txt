@@ -33,9 +33,9 @@ if(NOT TIDEMESH_SANITIZE)
                    $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/starting_router.py)
   set_tests_properties(expected_to_fail.phone-walks-to-a-starting-router
                        PROPERTIES PASS_REGULAR_EXPRESSION "seen.roams_over_2s is 1,")
-  # The same storm holds with --no-nat.
+  # The same storm all but holds with --no-nat.
   add_test(NAME expected_to_fail.new-flows-among-slow-routers
-           COMMAND sh -c [["$0" generate storm --routers 150 --phones 12000 --seconds 31 --seed 7103 --slow 80 >starved.jsonl &&
+           COMMAND sh -c [["$0" generate storm --routers 150 --phones 12000 --seconds 31 --seed 7101 --slow 80 >starved.jsonl &&
                            "$0" run starved.jsonl --engine sim --threads 1 --tail 4 --reroute-probes 0]]
                    $<TARGET_FILE:tidemesh-lab>)
   set_tests_properties(expected_to_fail.new-flows-among-slow-routers

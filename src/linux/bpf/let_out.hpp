@@ -39,7 +39,9 @@ __attribute__((always_inline)) inline Passage let_out(FlowSet::Entry& place, __u
   if (packet.guess) {
     // The NAT would also pass it for a closed connection with the same ends, and a service here would reset
     // it.
-    const bool in_use = entry.state == (entry.closing != 0 ? FlowSet::in_between : FlowSet::open);
+    // A young datagram flow that has had no answer may have gone on by another exit.
+    const bool in_use =
+        entry.state == (entry.closing != 0 && entry.tcp() ? FlowSet::in_between : FlowSet::open);
     if (!known || entry.idle(beat) > FlowSet::kGuessLife || !in_use) return Passage::refused;
     if (packet.tracked()) return Passage::usual;
   }
@@ -48,7 +50,9 @@ __attribute__((always_inline)) inline Passage let_out(FlowSet::Entry& place, __u
   // A busy connection is dated only every second beat, so that it too is found to last.
   if (known && !lasting && !only_syn && packet.tracked() && packet.role == Role::middle)
     return Passage::usual;
-  if (!known) entry = {.fingerprint = packet.fingerprint, .exit = kExit};
+  if (!known) entry = {.fingerprint = packet.fingerprint, .exit = kExit, .used = beat};
+  if (!known && packet.translates && packet.fingerprint % kFlowKinds == kFlowIsV4)
+    entry.state = FlowSet::in_between;
   if (packet.tracked() && (!known || only_syn)) entry.state = kStray;
   entry.exit |= packet.mark;
   place = entry.after_use(beat, packet.role);

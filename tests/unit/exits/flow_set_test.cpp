@@ -284,7 +284,14 @@ TEST_F(PhonesFlows, ForgetClosedConnectionsBeforeASilentCall) {
 TEST_F(PhonesFlows, LeaveABorderAsGuessesOnlyIfItKnowsThem) {
   EXPECT_EQ(leave(udp(1), Role::middle, true), Passage::refused);
   EXPECT_EQ(leave(udp(1)), Passage::usual);
+  EXPECT_EQ(leave(udp(1), Role::middle, true), Passage::refused) << "it may have tried another exit since";
+  let_flow_in(kPhone, udp(1), Role::middle);
   EXPECT_EQ(leave(udp(1), Role::middle, true), Passage::usual);
+  for (int seconds = 0; seconds < 4; ++seconds) {
+    leave(udp(2));
+    wait(1);
+  }
+  EXPECT_EQ(leave(udp(2), Role::middle, true), Passage::usual) << "it expects no answer";
 }
 
 TEST_F(PhonesFlows, LeaveABorderAsGuessesOnlyWhileTheyAreOpenThere) {

@@ -25,7 +25,9 @@ class Mirror : public testing::Test {
 
   AdminNet net_ = town(2, 1, 1, [](size_t, Settings& settings) { settings.translates = true; });
   const RouterId other_ = net_.context(1).id;
-  exits::Mirror mirror_{net_.context(0), net_[0].mesh, net_[0].borders};
+  bool phone_is_cut_off_ = false;
+  exits::Mirror mirror_{net_.context(0), net_[0].mesh, net_[0].borders,
+                        [this](Ipv4) { return phone_is_cut_off_; }};
 };
 
 TEST_F(Mirror, TellsOfAFlowThatIsUsedAgainUntilThatIsHeard) {
@@ -57,6 +59,16 @@ TEST_F(Mirror, DropsACopyOnceItsBorderHasBeenOutOfReachForAFlowsLife) {
     if (cut) net_.cut(0, 1);
     run(200s);
     EXPECT_EQ(mirror_.calls_of(kAddress).size(), cut ? 0 : 1);
+  }
+}
+
+TEST_F(Mirror, KeepsALostBordersCopyUntilItsPhoneHasBeenOnThisSideForAFlowsLife) {
+  mirror_.on_message(other_, exits::Calls{1, {{kAddress, kCall}}});
+  net_.cut(0, 1);
+  for (const bool cut_off : {true, true, true, true, false}) {
+    phone_is_cut_off_ = cut_off;
+    run(200s);
+    EXPECT_EQ(mirror_.calls_of(kAddress).size(), cut_off ? 1 : 0);
   }
 }
 

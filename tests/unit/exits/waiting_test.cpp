@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "exits/exits.hpp"
 #include "unit/admin/town.hpp"
 
@@ -213,17 +211,30 @@ TEST_F(Waiting, IsNotForAStreamThatEveryBorderDisownsJustAfterAMerge) {
   EXPECT_EQ(net_.host(kLamp).bound.front().exit, east_);
 }
 
-using WaitingExpectedToFail = Waiting;
-
-TEST_F(WaitingExpectedToFail, AHandshakeLeavesABorderThatHasJustDied) {
+TEST_F(Waiting, AHandshakeLeavesABorderThatHasJustDied) {
   net_.kill(0);
-  say(3, Upstream::working);
-  net_.run(2s);
+  while (outlook_.borders().serves(west_, true)) net_.run(10ms);
   outlook_.update();
-  std::vector<Flow> flows{{.fingerprint = kCall, .exit = west_, .opening = true}};
-  for (const Duration later : {0s, 1s}) waits_.judge(flows, outlook_, net_.now() + later);
-  const bool may_leave = flows[0].opening || flows[0].exit == east_;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(may_leave), "may_leave");
+  std::vector<Flow> flows{{.fingerprint = kCall, .exit = west_, .opening = true},
+                          {.fingerprint = 9, .exit = west_, .opening = true}};
+  const Time due = waits_.judge(flows, outlook_, net_.now());
+  ASSERT_LT(due, net_.now() + 500ms);
+  EXPECT_EQ(flows[1].state, State::open) << "its answer may be on the way";
+  flows[1].opening = false;
+  waits_.judge(flows, outlook_, due);
+  EXPECT_TRUE(flows[0].state == State::waiting && flows[0].opening) << "its next try takes another exit";
+  EXPECT_TRUE(flows[1].state == State::waiting && !flows[1].opening);
+}
+
+TEST_F(Waiting, HasNoPhoneProbedForADatagramFlowThatIsNotInUse) {
+  say(0, Upstream::down);
+  net_.host(kLamp).every_phones_flows = {{kCall, west_, 20s, State::waiting}};
+  start_exits().on_arrived({kAddress, kPhone});
+  net_.run(10s);
+  EXPECT_EQ(probes_, 0);
+  net_.host(kLamp).every_phones_flows[0].idle = 0s;
+  net_.run(3s);
+  EXPECT_GE(probes_, 2);
 }
 
 TEST_F(Waiting, ARefusedConnectionIsResetInTimeThoughItsPhoneRoamsAndABorderIsOff) {

@@ -57,6 +57,20 @@ TEST(ConnectionKept, ExcusesOnlyThirtySecondsWithNoProvider) {
   EXPECT_EQ(violations_of_a_reset(provider(10, false) + provider(40.5, true)), 0);
 }
 
+TEST(ConnectionKept, LetsAFlowMoveOnlyIfItsExitFailedAtOnceAndItHadNoAnswer) {
+  const auto violations = [](std::string_view faults, bool unanswered) {
+    Trial trial(4, faults);
+    trial.stands(-10s, 0, 2);
+    trial.record.connections = {{5s, Kind::opened, 0},
+                                {.t = 9s, .kind = Kind::moved, .router = 3, .unanswered = unanswered}};
+    return trial.violations(Check::connection_kept);
+  };
+  EXPECT_EQ(violations(provider(5.5, false), true), 0);
+  EXPECT_EQ(violations(provider(5.5, false), false), 1);
+  EXPECT_EQ(violations(provider(7.5, false), true), 1);
+  EXPECT_EQ(violations("", true), 1);
+}
+
 TEST(ConnectionKept, IsBrokenByARouterThatEndsAConnectionEarly) {
   EXPECT_EQ(violations_of_a_reset(split(21, 55, 0), 29s, Kind::ended), 1);
   EXPECT_EQ(violations_of_a_reset(split(19, 55, 0), 31s, Kind::ended), 0);
