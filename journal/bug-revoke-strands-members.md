@@ -11,3 +11,5 @@
 **Test.** `KeyRingTest.KeepsTheOldKeyForMembersUntilItHoldsTheirCopiesEvenThroughARestart`, and `tests/system/test_changes_of_key.py`.
 
 **At full size.** Ten real daemons in a line, on 2 Mbit/s links that lose 20%, held 1,190 further members, and four of them were split away. In one run `revoke` took 3.3 s. Its side had dropped the old key after 41 s, and the other 35 s after the merge. Neither side's end routers lost sight of a member, and no fault showed.
+
+In one run of 200 real daemons in a grid with no loss, the thief was shut out after 12 s. Two corners never counted fewer than the other 199. All of those ended with one key and no fault, and had undone the thief's `admit` and `unadmit`.
