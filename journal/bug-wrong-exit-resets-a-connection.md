@@ -33,3 +33,6 @@ Trusting a hint whose SYN this router saw was not done, since a repeated SYN or 
 The spill's rule is always on, since no router knows whether 0.5.0 still runs somewhere. It can go once updates need not pass through 0.5.0. It costs a very busy phone a longer path for some connections.
 
 **Tests.** `PhonesFlows.LeaveABorderAsGuessesOnlyWhileTheyAreOpenThere`, `Waiting.ARefusedConnectionIsResetInTime*`, `Waiting.IsNotForARefusedConnectionIfABorderHasLongBeenOff`, `Waiting.LeavesNoQuestionOpen*`, `FullSet.*`, and `test_exits_beside_last_release.py`.
+
+**A seed that still fails.** In `explore --exits`, seed 8201706 corrupts the hints during a handshake, while a border is dead, and five SYNs get no answer. It holds without that step.
+By reading, the hint names the dead border. The lab writes it straight into the kernel, so no review drops it, as one does a hint that is handed over.

@@ -28,7 +28,7 @@ Time may_try_another_at(const Flow& flow, const Outlook& outlook) {
 // No exit is known to work for it, and a phone that is told would go on in IPv4.
 bool is_stranded_in_ipv6(const Flow& flow, const Outlook& outlook) {
   const auto works = [&](bool v4) { return outlook.works(outlook.borders().best(v4), v4); };
-  return !flow.v4() && !works(false) && works(true) && !outlook.ends_behind_others(flow);
+  return !flow.v4() && !works(false) && works(true);
 }
 
 }  // namespace
