@@ -148,22 +148,30 @@ def test_a_good_line_is_not_lost_with_the_servers_of_closed_connections(net: Net
         holds_for("the line stays in use", lambda: "suppress_prefixlength" not in border.run("ip rule"), 12)
 
 
-@open_bug("nothing can ask a call's peer whether it lives")
-def test_a_dead_line_is_lost_though_its_only_phone_has_a_call(net: Network) -> None:
+def lose_line_under_a_call(net: Network, peer: str, at_last: contextlib.AbstractContextManager[None]) -> None:
     server, border, lamp = district(net)
     hosts = [WEB, "203.0.113.81"]
-    ip(server, *[f"address add {each} dev lo" for each in hosts])
+    ip(server, *[f"address add {each} dev lo" for each in {*hosts, peer}])
     phone = online_phone(net, border, lamp)
     with contextlib.ExitStack() as stack:
         for end in [end for host in hosts for end in connect(server, host, phone)]:
             stack.enter_context(end)
-        call = stack.enter_context(contextlib.closing(Call(server, WEB, phone)))
+        call = stack.enter_context(contextlib.closing(Call(server, peer, phone)))
         call.far.send(b"hello")
-        ip(server, *[f"address delete {each}/32 dev lo" for each in hosts])
+        ip(server, *[f"address delete {each}/32 dev lo" for each in {*hosts, peer}])
         stack.enter_context(calling(phone, WEB))
         wait_for_state(border, "doubtful")
-        with the_bug():
+        with at_last:
             wait_for("the line to be lost", lambda: "suppress_prefixlength" in border.run("ip rule"), 15)
+
+
+def test_a_dead_line_is_lost_though_its_only_phone_calls_one_of_its_servers(net: Network) -> None:
+    lose_line_under_a_call(net, WEB, contextlib.nullcontext())
+
+
+@open_bug("nothing can ask a call's peer whether it lives")
+def test_a_dead_line_is_lost_though_its_only_phone_has_a_call(net: Network) -> None:
+    lose_line_under_a_call(net, "203.0.113.82", the_bug())
 
 
 def test_a_stream_that_still_comes_in_does_not_prove_a_deaf_provider(net: Network) -> None:

@@ -118,6 +118,7 @@ Servers read_servers(const Pool& pool, bool v4, const std::function<bool(const P
   using Ports = std::map<Prefix, uint16_t>;
   std::map<Ipv4, Ports> open;  // Servers::kMost bounds each level
   Ports closed;
+  Ports called;  // by datagrams, which only a host that is a server too can be asked about
   bool whole = true;
   const auto on_entry = [&](const nfgenmsg&, const Attributes& entry) {
     const Attributes ends = entry.nested(CTA_TUPLE_ORIG).nested(CTA_TUPLE_IP);
@@ -134,7 +135,7 @@ Servers read_servers(const Pool& pool, bool v4, const std::function<bool(const P
     };
     if (port == 0 || !suits(server)) return;
     if (transport.get<uint8_t>(CTA_PROTO_NUM) != IPPROTO_TCP) {
-      whole &= port == kDns;
+      whole &= port == kDns || add_to(called);
     } else if (tcp_state(entry) == TCP_CONNTRACK_ESTABLISHED) {
       whole &= (open.size() < Servers::kMost || open.contains(*phone)) && add_to(open[*phone]);
     } else if ((status & IPS_ASSURED) != 0) {
@@ -154,6 +155,7 @@ Servers read_servers(const Pool& pool, bool v4, const std::function<bool(const P
     for (auto& [phone, ports] : open) take_one(ports);
   }
   for (const auto& [phone, ports] : open) whole &= ports.empty();
+  for (const auto& [peer, port] : called) whole &= servers.ports.contains(peer);
   servers.conclusive =
       whole ? servers.ports.size() > 1 : open.size() >= kManyPhones && servers.ports.size() == Servers::kMost;
   while (take_one(closed)) continue;

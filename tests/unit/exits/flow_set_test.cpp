@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include <map>
 
@@ -325,6 +325,17 @@ TEST_F(PhonesFlows, ThatOnlyStrayedToABorderAreNotToldOf) {
   EXPECT_EQ(leave(tcp(1)), Passage::astray);
   let_flow_in(kPhone, tcp(1), Role::middle);
   EXPECT_EQ(told_by_border(), 1);
+}
+
+using PhonesFlowsExpectedToFail = PhonesFlows;
+
+// Connection tracking, from which a border's new daemon rebuilds its sets, names no sender.
+TEST_F(PhonesFlowsExpectedToFail, ARivalsFlowIsToldApartAfterItsBorderRestarts) {
+  let_flow_out(kPhone, {udp(1)});
+  const Flow rebuilt = flows(FlowSide::let_out, kPhone).at(0);
+  const bool told_apart =
+      is_anothers(rebuilt, {{2, 0, 0, 0, 0, 1}}) || is_anothers(rebuilt, {{2, 0, 0, 0, 0, 2}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(told_apart), "told_apart");
 }
 
 TEST(ToldFlows, SurviveTheWire) {
