@@ -13,3 +13,5 @@
 **Cost.** The refusal takes the phone's first timeout, usually 1 s. Behind a stopped border, a connection whose first SYN is lost now fails.
 
 **Test.** `test_with_no_way_out_a_new_connection_is_refused_at_once`.
+
+**Datagrams still get no error.** A fix was judged only on paper. A repeated datagram shows no loss, so a one-way stream behind a stopped border would be refused. It needs a record, in the programs, that questions go unanswered.

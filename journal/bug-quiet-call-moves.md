@@ -11,7 +11,7 @@
 | **Copies at all borders** | Chosen. A call can move only to a border that is in reach, so the one place that matters always has the copy. |
 
 **Fix.** `Mirror`. A border finds calls as it sweeps its sets, and sends each other border its log from the last receipt on. Answers and notices carry the copies in a trailing list.
-A flow that is used for under a second is not copied, since a storm has thousands of those. The border keeps its own calls too, so a full page no longer loses one.
+A flow that is used for under a second is not copied, since a storm has thousands of those. Copying them in spare time was judged on paper: they would crowd calls out of a border's answers. The border keeps its own calls too, so a full page no longer loses one.
 
 At first a lost border's copies were kept for an hour. A tester (a model) showed that a VPN with a fixed port then waited 34 s after a lamppost died, for a border that had long been off. They then went three minutes after the loss,
 so a quiet call that crossed an older split still moved. Now those minutes begin only once the phone's location is in reach, or gone (`silent-call-crosses-an-old-split`).

@@ -80,3 +80,31 @@ That is no clear gain: seed 7102 gave 354 to 765 over three small changes. The t
 **What is left** is the design: a new datagram flow waits for a handover or the borders' word, and in a split for the test of rhythm, and a daemon must then release it.
 A deadline in the kernel should end that, but would move quiet calls, so it was not built. A safer form would put the [copies of calls](bug-quiet-call-moves.md) into each border's kernel, and let an overdue guess out unless it is another border's.
 It would still move flows that are too young to have been copied.
+
+## A third attempt: probes were most of it
+
+Half of the breaks were of packets *to* phones, which no exit holds, and most were at two or three routers. So a throwaway patch counted where such a router's time went. Half went on frames to phones.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A frame that was read over 0.2 s late drew a probe. Its answer was read late too, and drew another. | An old frame draws one only if a route is in doubt. | `Probed.AnAnswerThatIsReadLateDrawsNoFurtherProbe` |
+| A stall and a pause of the phone's began the search again. So did the loss of a border. | Only the kernel's sign of a return does, or a border that comes into reach. | `Silence.OfAPhoneInAStallBeginsNoSearchUnlessItHasComeBack`, `Silence.OfABorderThatIsLostBeginsNoSearch` |
+| Once a border was lost, each phone that had sent it a datagram in three minutes was probed every second. | Only one that has sent on the flow since is. | `Waiting.HasNoPhoneProbedForADatagramFlowThatIsNotInUse` |
+
+The same storm, one run each. Each row has the fixes above it, and other changes of those hours. Any change moves a count by a hundred or so. The last three seeds were first run after the fixes.
+
+| `roam_reached` broken | 7101 | 7102 | 7103 | 7105 | 7106 | 7111 | 7112 | 7113 |
+|---|---|---|---|---|---|---|---|---|
+| 36c131dd | 386 | 249 | 281 | 1,049 | 1,051 | 6 | 729 | 0 |
+| The first fix | 248 | 20 | 28 | 625 | 730 | | | |
+| The second | 222 | 32 | 31 | 311 | 677 | | | |
+| The third | 279 | 13 | 7 | 0 | 68 | 0 | 247 | 0 |
+| That, without NAT | 11 | 0 | 0 | 0 | 0 | 0 | 7 | 0 |
+
+**Wrong guesses,** on seed 7102, which then gave 232. With no search ever begun again it gave 580, or 288 with a deadline of 1 s from the arrival too. With guesses that cost no time it gave 197.
+The third fix had [been tried before](cost-of-0.5.1.md#a-storm-among-starved-routers), while other probes hid its gain.
+
+**Cost.** A datagram flow that is idle when its exit is lost may begin its 35 s again, until it next sends.
+
+**What is left.** On 7101, two routers take 0.7 s for a turn. A phone is delivered a turn late, and a second's wait for the borders and one more turn then pass the 2 s. Seed 7112 was not traced.
+The deadline in the kernel was again judged on paper and not built, since it would trade late flows for moved ones.

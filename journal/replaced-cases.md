@@ -375,3 +375,12 @@ Another reader (a model), who wrote none of them, judged these.
 | `ABusyDayWearsLittleAndLosesOnlyItsLastMinutes` became `ABusyDayCostsAWriteEveryFiveSecondsAndLosesOnlyTheLastFive`. It is stricter on loss, and **looser on wear:** 145 MB a day in place of 3, which now bounds only the plain file. | No router can pass both the old bound and `APowerCutThatIsItselfTheSplitLosesNoAdmission` all day. |
 | `ABusyRouterSavesWhatARouterOutOfReachGave` has gone. `test_a_side_keeps_a_busy_portals_admissions_through_a_power_cut` cuts the link and the power together, 10 s after the last admission. | A router no longer looks at who is in reach. |
 | `test_a_lost_disk_gets_its_id_history_and_list_of_routers_back` sets its id by hand before the router runs. | As strict | It wrote the id into the backup afterwards, which is the damage that `restore` must refuse. |
+
+## Flows that have had no answer
+
+| Change | Verdict | What was done |
+|---|---|---|
+| The lab lets a datagram flow move if it was never answered, and its exit failed in its first 2 s. | **Looser,** as [an earlier reader](limits-of-exits.md) asked. Three expected failures hold for that reason alone. | Not yet read |
+| `LeaveABorderAsGuessesOnlyIfItKnowsThem` demands that a young flow's guess is refused until it is answered. | The opposite for such a flow, since passing it [moved a call](bug-new-flows-stick-to-a-dead-provider.md#the-border-that-it-left-let-a-guess-out). | Not yet read |
+| `new-flows-among-slow-routers` is expected to fail on seed 7101, since 7103 all but holds. | As strict | Not yet read |
+| The dead line under a call must now be lost. Its expected failure calls a third host. | Stricter | Not yet read |

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "exits/exits.hpp"
 #include "unit/admin/town.hpp"
 
@@ -349,6 +351,29 @@ TEST_F(NewStream, WaitsIfTheBorderWasLostLately) {
   net_.run(20s);
   roam(1s);
   EXPECT_EQ(exit_of_stream(), std::nullopt);
+}
+
+using NewStreamExpectedToFail = NewStream;
+
+TEST_F(NewStreamExpectedToFail, AfterARequestForTheGatewayGetsOut) {
+  net_.run(40s);
+  roam(1s);
+  net_.run(5s);
+  net_.host(kLamp).phone_heard = net_.now() - 100ms;
+  exits_.value().on_arrived(
+      {.address = kAddress, .phone = kPhone, .from = exits::Arrival::From::here, .greeted = net_.now()});
+  const bool gets_out = exit_of_stream() == east_;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(gets_out), "gets_out");
+}
+
+TEST_F(NewStreamExpectedToFail, AHandoverSaysThatADatagramFlowIsUnanswered) {
+  net_.run(2s);
+  net_.host(1).every_phones_flows = {{.fingerprint = kCall, .exit = west_, .opening = true}};
+  roam(0s);
+  net_.run(1s);
+  ASSERT_FALSE(net_.host(kLamp).bound.empty());
+  const bool may_leave = net_.host(kLamp).bound.back().opening;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(may_leave), "may_leave");
 }
 
 TEST_F(NewStream, ThatWaitsIsFreedAtTheMergeThoughItsPhoneHasRoamed) {
