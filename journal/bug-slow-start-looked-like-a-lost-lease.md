@@ -16,7 +16,7 @@ so its ACK nearly always comes too late for the restart, and then there is nothi
 **Cause.** Nothing was lost, and the check was right: the daemon misses the 5 s that a start is allowed. In a profile of restarts, the kernel's BPF verifier has 80% of the daemon's time.
 It takes 0.26 s on Linux 7.3: 0.08 each for `access_in` and `hub_out`, 0.04 for `mesh_in`, and 0.06 for the rest. Forty times that is 10 s. The simulator does not charge for it.
 
-**It is open.** The verifier's time would have to halve. Neither of these was built:
+**It is open.** The verifier's time would have to halve. There were two options:
 
 | Option | Against |
 |---|---|
@@ -24,3 +24,6 @@ It takes 0.26 s on Linux 7.3: 0.08 each for `access_in` and `hub_out`, 0.04 for 
 | Leave the border's code out on lampposts, by a constant that the verifier sees | It does nothing for a border, and is unlikely to be half. |
 
 **Tests.** `test_a_very_slow_router_has_its_leases_five_seconds_after_a_restart` shows it every time, and is expected to fail. The scenario is unchanged, but runs only in the simulator until then.
+
+**The second option was built later,** after the fixes of 0.5.1 had made the programs longer, and `restart-and-slow` missed its 5 s on an overloaded machine.
+There a lamppost's start took 0.52 to 0.58 s of processor time before, and 0.37 to 0.46 after, against 0.5.0's 0.39 to 0.46 (four starts each, side by side). A border's is as slow as it was.

@@ -14,7 +14,7 @@ MOST_STEPS = 120_000
 
 
 def test_the_kernel_verifies_each_program_in_few_steps(net: Network) -> None:
-    router = net.router("router", mesh=["mesh0"])
+    router = net.router("router", mesh=["mesh0"], uplink="wan0")  # a lamppost loads less
     net.wire(router, "mesh0", net.node("peer"), "eth0")
     net.start(router)
     files = "".join(path.read_text() for path in Path(f"/proc/{router.daemon.pid}/fdinfo").iterdir()

@@ -58,8 +58,7 @@ INLINE Outcome leave_here(__sk_buff* frame, Packet& packet) {
   if (is_marked_as_stray(packet)) return {take_stray(frame, packet)};
   const bool named = packet.wrapping.has(kExit);
   int verdict = kNoWay;
-  if (tables.way_out == WayOut::open ||
-      (tables.way_out == WayOut::networks && find_network(packet) != nullptr)) {
+  if (is_border() && (tables.way_out == WayOut::open || find_network(packet) != nullptr)) {
     const __u32 origin = origin_of(frame, packet);
     if (!passes_gate(frame, packet) && named)
       return is_guess(origin) ? Outcome{drop(wrong_guess)} : Outcome{.snag = Snag::wrong_exit};

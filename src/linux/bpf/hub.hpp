@@ -12,7 +12,7 @@ extern "C" SECTION("tc") int hub_out(__sk_buff* frame) {
   if (frame->protocol == swapped(kFlowsOfPhone)) return hand_over_flows(frame);
   Packet packet;
   if (!packet.read(frame, ETH_HLEN) || stays_on_link(packet)) return drop(not_routable);
-  if (is_copy_of_stray(frame, packet)) {
+  if (is_border() && is_copy_of_stray(frame, packet)) {
     const __u32 mtu = mtu_that_stops_stray(frame, packet);
     if (mtu == 0) return send_stray(frame, packet, kMeshTtl);
     frame->priority = kPassedFirewall;
@@ -31,9 +31,9 @@ extern "C" SECTION("tc") int hub_out(__sk_buff* frame) {
   const __u32 to = index_of(packet, packet.destination);
   if (to == kCheckSource || index_of(packet, packet.source) == kCheckSource)
     return turn_check_round(frame, to == kCheckSource);
-  if (to != kOutside) count_answer(frame, packet);
+  if (is_border() && to != kOutside) count_answer(frame, packet);
   packet.hide_from_verifier(frame);
-  if (frame->ingress_ifindex == tables.uplink) follow_sender(frame, packet, to);
+  if (is_border() && frame->ingress_ifindex == tables.uplink) follow_sender(frame, packet, to);
   packet.hide_from_verifier(frame);
   if (to != kOutside && !came_from_district(frame)) note_let_in(frame, packet);
   packet.hide_from_verifier(frame);

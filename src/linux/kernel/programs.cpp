@@ -109,6 +109,10 @@ Programs::Programs(const Pool& pool, bool border) {
     bpf_map__set_max_entries(bpf_object__find_map_by_name(object.get(), "windows"), bpf::kWindows);
     bpf_map__set_max_entries(bpf_object__find_map_by_name(object.get(), "gates"), bpf::kGates);
   }
+  const uint32_t has_uplink = border ? 1 : 0;
+  check(bpf_map__set_initial_value(bpf_object__find_map_by_name(object.get(), ".rodata"), &has_uplink,
+                                   sizeof has_uplink),
+        "cannot tell the BPF programs their role");
   load(object.get());
 
   const auto map = [&](const char* name) {
