@@ -29,6 +29,6 @@ To renew the claim before telling it would make a dead lease a running one, whic
 A landmark is written again when the clock is set. A vote among routers lost by reasoning, since they share one time server.
 
 **Cost, and two histories.** A dead lease keeps its address and prefix for up to its length, as in 0.5.0. A router has the same disk and clock whether the power was off for two hours, or for two seconds with a time server that is ahead.
-With a wrong clock, a firm lease can still lose a conflict that it would have won.
+With a wrong clock, a firm lease can still lose a conflict that it would have won. The tester of this fix (a model) did that with one bystander's clock, so now only the clock of the address's own router counts.
 
 **Tests.** `OneClock.*`.

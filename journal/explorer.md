@@ -188,3 +188,16 @@ At 1b5e72a1, 144 of 100,000 seeds from `--first 420000000` failed. They were run
 
 That is eight times the rate at 58bc622. The check of connections and the faults of borders are new since then, but they do not account for all of it.
 Two smaller batches just before shrank well: seed 411007885 is a reset among two routers, and 411008357 a hang among three.
+
+## Do the new stories find their bugs?
+
+A model ran those of seeds 1 to 600 of `--delays` on 0.5.0's simulator. Only the first story worked as it stood.
+
+| Bug of 0.5.0 | What the story or the lab lacked | Seeds that find it now |
+|---|---|---|
+| [Two stand-ins](bug-two-stand-ins-for-one-arc.md) | Nothing | 430, 437 and 590, of 42, before the changes below |
+| Ready behind a starting neighbour | No check compared `ready` with the table, so one was added there too. The link needed a delay to stall the pulls. | 11, 356, 434 and 492, of 91 |
+| A merge that breaks off | Three fragments, and phones that really renew | 34, 145, 345 and 451, of 82 |
+
+The new check at once found a rest of the second bug. Two routers with empty disks had heard each other's, and waited only for the district to join up. When a slow link brought its routes, the far one was ready before any lease came.
+A router that is still waiting now looks again whenever its reach changes (`two-new-routers-behind-a-late-link`). The first guess, that its neighbour had to take back its word, changed nothing.

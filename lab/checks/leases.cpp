@@ -130,11 +130,35 @@ bool only_renewal_was_late(const Inquiry& inquiry, const Hold& hold, const Sight
   });
 }
 
+// A router that starts has its allowance, but must not call itself ready before it has the lease.
+void check_ready(Inquiry& inquiry, const Hold& hold, const Uptake& uptake, std::span<const Duty> duties,
+                 Duration until) {
+  const Timeline& timeline = inquiry.timeline;
+  if (duties.empty()) return;
+  for (const Step* start : timeline.starts(duties.front().due, until)) {
+    for (const RouterIndex router : start->routers) {
+      const Spell* spell = timeline.spell_at(router, start->t);
+      if (spell == nullptr || spell->booted != start->t) continue;
+      const Duration ready = inquiry.said.ready(router, spell->begin, std::min(spell->end, until));
+      if (ready == kLost || uptake.at(router, ready) <= ready) continue;
+      const auto in_reach = [&](const Duty& duty) {
+        return duty.due < start->t && duty.until > ready && uptake.at(duty.router, start->t) < start->t &&
+               timeline.together(duty.router, router, start->t, ready);
+      };
+      if (std::ranges::none_of(duties, in_reach)) continue;
+      return inquiry.violate(Check::lease_known, ready, "{} is ready without the lease of {}",
+                             inquiry.router(router), inquiry.lease(hold));
+    }
+  }
+}
+
 void check_spread(Inquiry& inquiry, const Hold& hold, const Sight& ack, Duration until) {
   const Uptake uptake(inquiry, ack);
   measure_spread(inquiry, ack, uptake, until);
   std::array<bool, 2> counted{};
-  for (const Duty& duty : duties(inquiry, ack, until)) {
+  const std::vector<Duty> owed = duties(inquiry, ack, until);
+  check_ready(inquiry, hold, uptake, owed, until);
+  for (const Duty& duty : owed) {
     const Check check = blame(inquiry, ack, duty.due);
     if (!std::exchange(counted[check == Check::lease_saved], true)) {
       inquiry.checked(check);

@@ -171,17 +171,28 @@ class Delayer : Stage {
       crowd(196s, any_router(), std::min(40U, Pool{scenario_.pool}.size() / 6));
   }
 
-  // One side renews leases that the other never had, and a link between them works for only a moment.
+  // One router misses many leases, and its neighbour renews them while it is cut off too. A thin link between
+  // the two works for only a moment. The first then meets the others, which have the earlier records.
   void broken_merge(Duration t) {
-    const Routers side = some_routers();
-    const auto border = border_of(scenario_, side);
-    change(t, Verb::cut, border);
-    crowd(t + 3s, side[0], 400);
-    t = scenario_.length - 20s;
-    change(t, Verb::mend, border);
-    change(t + between(50ms, 1s), Verb::cut, border);
-    change(t + 2s, Verb::cut, border_of(scenario_, Routers{side[0]}));
-    change(t + 4s, Verb::mend, border);
+    const RouterIndex unaware = any_router();
+    const Truth::Edge edge = pick(map_.edges(unaware), random_);
+    auto to_the_others = border_of(scenario_, Routers{unaware});
+    change(t, Verb::cut, to_the_others);
+    const PhoneIndex first = scenario_.phones.size();
+    crowd(t + 2s, edge.to, 400);
+    change(t + 9s, Verb::cut, border_of(scenario_, Routers{edge.to}));
+    for (PhoneIndex phone = first; phone < scenario_.phones.size(); ++phone) {
+      add({.t = t + 10s, .verb = Verb::leave, .phone = phone});
+      add({.t = t + between(11s, 15s), .verb = Verb::join, .phone = phone, .to = edge.to});
+    }
+    add({.t = t + 17s, .verb = Verb::degrade, .links = {{.link = edge.link, .kbps = 100}}});
+    change(t + 18s, Verb::mend, {edge.link});
+    change(t + 18s + between(300ms, 1200ms), Verb::cut, {edge.link});
+    add({.t = t + 20s,
+         .verb = Verb::degrade,
+         .links = {{.link = edge.link, .kbps = scenario_.links[edge.link].kbps}}});
+    std::erase(to_the_others, edge.link);
+    change(t + 22s, Verb::mend, to_the_others);
   }
 
   // Two routers in a row start with nothing, and the table reaches them slowly.
@@ -189,9 +200,16 @@ class Delayer : Stage {
     crowd(t, any_router(), 400);
     const Routers pair = routers_around(scenario_, any_router(), 2);
     Step poor{.t = t + 10s, .verb = Verb::degrade};
-    for (const LinkIndex link : border_of(scenario_, pair))
-      poor.links.push_back({.link = link, .loss = std::array{0.2, 0.2}, .kbps = 256});
-    if (!poor.links.empty()) add(std::move(poor));
+    Step usual{.t = t + 20s, .verb = Verb::degrade};
+    for (const LinkIndex link : border_of(scenario_, pair)) {
+      poor.links.push_back({.link = link, .loss = std::array{0.2, 0.2}, .kbps = 256, .delay = 400ms});
+      const auto& was = scenario_.links[link];
+      usual.links.push_back({.link = link, .loss = was.loss, .kbps = was.kbps, .delay = was.delay});
+    }
+    if (!poor.links.empty()) {
+      add(std::move(poor));
+      add(std::move(usual));
+    }
     add({.t = t + 12s, .verb = Verb::kill, .routers = pair});
     add({.t = t + 14s, .verb = Verb::start, .disk = Disk::empty, .routers = pair});
   }

@@ -3,8 +3,8 @@
 #include <map>
 #include <set>
 
-#include "core/context.hpp"
 #include "ownership/environment.hpp"
+#include "table/table.hpp"
 
 namespace tidemesh::leasing {
 
@@ -16,19 +16,27 @@ class Forfeits {
   static constexpr size_t kMaxPhones = 4096;
   static constexpr size_t kMaxWaiting = 4096;
 
-  Forfeits(Context& context, ownership::Environment& env) : context_(context), env_(env) {}
+  Forfeits(Context& context, const table::Table& table, ownership::Environment& env)
+      : context_(context), table_(table), env_(env) {}
 
   void on_request(const access::LeaseRequest& request);
+  void on_ack(Mac phone, Ipv4 address);
   void review(Ipv4 address);
 
  private:
+  struct FreshStart {
+    Time began;
+    std::optional<Ipv4> given;
+  };
+
   bool replaced(const table::Claim& lease) const;
   std::optional<Mac> forfeited_by(Ipv4 address) const;
 
   Context& context_;
+  const table::Table& table_;
   ownership::Environment& env_;
-  std::map<Mac, Time> began_afresh_;  // at most kMaxPhones; the oldest go first
-  std::set<Ipv4> waiting_;            // at most kMaxWaiting, until the table has finished its merge
+  std::map<Mac, FreshStart> began_afresh_;  // at most kMaxPhones; the oldest go first
+  std::set<Ipv4> waiting_;                  // at most kMaxWaiting, until the table has finished its merge
   Time prune_at_ = context_.now;
   Timer timer_;
 };

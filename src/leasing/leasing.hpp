@@ -119,7 +119,7 @@ class Leasing final : ownership::Environment {
   uint32_t agreed_size_ = 0;  // as the Store has it
   ownership::Ownership ownership_;
   Stays stays_;
-  Forfeits forfeits_{context_, *this};
+  Forfeits forfeits_{context_, table_, *this};
   Nearby nearby_{context_, table_, mesh_, helpers_.store};
   TableCopy copy_{context_, table_, readiness_, helpers_.store};
   std::map<std::optional<Mac>, Timer> timers_;  // one for each open exchange, and the steward's

@@ -29,8 +29,8 @@ constexpr Duration kWishPatience = 4s;
 constexpr Duration kWorthAFirmLease = 500ms;
 // Some phones gather offers for a second before they take one up.
 constexpr Duration kTimeToAccept = 2s;
-// Of a lease, which its phone counts from a little before the claim was made.
-constexpr Duration kLastSecond = 1s;
+// Of a lease. Its phone counts from a little before the claim was made, and travel rounds that up.
+constexpr Duration kLastMoment = 400ms;
 
 Seconds length(const Environment& env, bool firm) {
   return firm ? env.settings().lease : env.settings().tentative_lease();
@@ -79,7 +79,7 @@ bool renews_firm(const Environment& env, const LeaseRequest& request, const Stan
   for (const Claim& record : env.claims_at(standing.own->address)) {
     if (record.phone == request.phone && record.firm()) lapses = std::max(lapses, record.lapses());
   }
-  return lapses > env.now() + table::kMargin + kLastSecond;
+  return lapses > env.now() + table::kMargin + kLastMoment;
 }
 
 // A claim that may have ended, unknown to this router or to the disk that recalled it, is not continued.

@@ -113,6 +113,8 @@ Readiness::Step Readiness::advance() {
       take_as_whole();
     }
   }
+  // Routes come before logs, so a router that has just come may have leases and not have said so yet.
+  if (stage_ == Stage::informed && flood_.reach_changes() != informed_after_) wait_again(Stage::caught_up);
   if (context_.now < due() || !in_step() || awaits_links()) return Step::none;
   if (!caught_up()) {
     stage_ = Stage::caught_up;
@@ -122,6 +124,7 @@ Readiness::Step Readiness::advance() {
   if (stage_ == Stage::caught_up) {
     if (!has_heard_all()) return Step::none;
     expect(most_reached_);
+    informed_after_ = flood_.reach_changes();
   }
   stage_ = context_.now < formation_.over_at() || awaits_copies() ? Stage::informed : Stage::ready;
   has_served_ = has_served_ || stage_ == Stage::ready;

@@ -74,6 +74,7 @@ class Readiness {
   size_t expected_ = 2;
   bool was_whole_ = false;
   uint32_t reach_changes_ = 0;
+  uint32_t informed_after_ = 0;  // so many of them
   size_t reached_ = 1;
   size_t most_reached_ = 0;
   Time reached_most_ = Time::min();  // last

@@ -36,5 +36,29 @@ TEST_F(TwoPhones, ThatClashOverOneAddressAgainAreReportedAgain) {
   EXPECT_GT(reported(), before);
 }
 
+TEST_F(TwoPhones, ARepeatedDiscoverDoesNotForfeitTheLeaseThatItGets) {
+  Phone& winner = stranger(1, address(9));
+  Dhcp discover = naming(DhcpType::discover, winner.mac, winner.address);
+  discover.options[80] = {};
+  cut(1);
+  run(5s);
+  const auto hold_the_save = [&] { return posts[0].saving = false; };
+  for (int tries = 0; tries < 4; ++tries) {
+    send(winner, discover.frame());
+    run_until(1s, hold_the_save);
+  }
+  posts[0].saving = true;
+  ASSERT_TRUE(run_until(3s, [&] { return winner.acks > 0; }));
+  join(2, address(9), 3);
+  // A second lease, from no fresh start.
+  join(1, address(10), 3);
+  winner.address = address(9);
+  roam(winner, 0);
+  run(3s);
+  mend(1);
+  run(10s);
+  EXPECT_TRUE(lease(1, winner).holder);
+}
+
 }  // namespace
 }  // namespace tidemesh::roaming::test

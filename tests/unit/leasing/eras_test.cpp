@@ -287,25 +287,32 @@ struct OneClock : DeadLease {
     black_out();
   }
 
+  Phone& meet_a_rival_after(Duration blackout) {
+    ++boot;
+    synchronised = false;
+    cut(0);
+    posts[0].router.reset();
+    posts[0].disk.clear();
+    black_out_for(blackout);
+    black_out();
+    Phone& rival = join(2, gone->address, 0);
+    mend(0);
+    run(10s);
+    return rival;
+  }
+
   Duration wall_error{};
   bool synchronised = true;
   uint32_t boot = 1;
 };
 
 TEST_F(OneClock, MakesADeadLeaseYieldOnceItIsSynchronisedAgain) {
-  ++boot;
-  synchronised = false;
-  cut(0);
-  posts[0].router.reset();
-  posts[0].disk.clear();
-  black_out_for(2h);
-  black_out();
-  Phone& next = join(2, gone->address, 0);
-  mend(0);
-  run(10s);
-  ASSERT_TRUE(lease(0, *gone).holder);
+  Phone& next = meet_a_rival_after(2h);
   synchronised = true;
   run(10s);
+  ASSERT_TRUE(lease(0, *gone).holder) << "a bystander's clock counts for nothing";
+  roam(*gone, 9);
+  run(3s);
   for (size_t index = 0; index < posts.size(); ++index) EXPECT_TRUE(lease(index, next).holder) << index;
 }
 
