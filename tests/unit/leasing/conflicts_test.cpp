@@ -49,9 +49,9 @@ TEST_F(TwoPhones, ARepeatedDiscoverDoesNotForfeitTheLeaseThatItGets) {
   }
   posts[0].saving = true;
   ASSERT_TRUE(run_until(3s, [&] { return winner.acks > 0; }));
-  join(2, address(9), 3);
   // A second lease, from no fresh start.
   join(1, address(10), 3);
+  join(2, address(9), 3);
   winner.address = address(9);
   roam(winner, 0);
   run(3s);
