@@ -20,6 +20,8 @@ a neighbour that starts behind it would call itself caught up without them. A fi
 
 **Expected to fail.** `ExpectedToFail.ATrailOutlastsACatchUpOfSixMinutes`, and `ATrailKeepsOffAPoorLinkThatIsNotItsLastHop`, which shows on 20 of 20 seeds what had only been read.
 
+**Tried, and undone.** A route that had moved to a poor link, and was lost within 2 s with its distance unchanged, left its trail on the link before. That test still failed on 20 of 20 seeds, which was not traced.
+
 **The longer feasibility distance shut out a stock uplink.** The tester of the client fixes (a model) rebooted babeld with a seqno 20,000 behind. Its default route was refused for 599 s, against 177 s in 0.3.0.
 Only the borders' common origin leaves a trail, so only it now gets ten minutes, and other origins 180 s again. The test is `Stock.ItsDefaultRouteIsTakenWithinThreeMinutesOfARebootThatSetsItsSeqnoBack`.
 

@@ -461,7 +461,9 @@ const Route* PrefixRoutes::unfeasible_but_wanted(Destination& destination) const
   if (destination.local && !destination.last_resort) return nullptr;
   const Route* best = nullptr;
   for (const Route& route : destination.routes) {
-    if (metric_of(destination, route) >= kInfinity || destination.is_feasible(route)) continue;
+    if (metric_of(destination, route) >= kInfinity || destination.is_feasible(route) ||
+        !destination.source_of(route.origin))
+      continue;
     if (!best || metric_of(destination, route) < metric_of(destination, *best)) best = &route;
   }
   if (best && destination.originated() && metric_of(destination, *best) >= kLastResort) return nullptr;

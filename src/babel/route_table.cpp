@@ -16,7 +16,7 @@ Source* Destination::source_of(RouterId id) {
 
 bool Destination::is_feasible(const Route& route) {
   const Source* source = source_of(route.origin);
-  return feasible(route.distance, source ? std::optional(source->feasibility) : std::nullopt);
+  return source ? feasible(route.distance, source->feasibility) : sources.size() < kMaxSources;
 }
 
 void Destination::advertise(RouterId id, Distance distance, RouterId self, Uptime now) {
@@ -33,9 +33,6 @@ void Destination::advertise(RouterId id, Distance distance, RouterId self, Uptim
   origin = id;
 
   Source* source = source_of(id);
-  if (!source && sources.size() == kMaxSources) {
-    sources.erase(std::ranges::min_element(sources, {}, &Source::expires));
-  }
   if (!source) source = &sources.emplace_back(Source{id, distance});
   if (strictly_better(distance, source->feasibility)) source->feasibility = distance;
   source->expires = kForever;

@@ -38,7 +38,9 @@ struct Source {
 struct Destination {
   // A trail is a lost route whose packets still go to its last next hop.
   enum class Installed : uint8_t { nothing, route, trail, unreachable };
-  static constexpr size_t kMaxSources = 32;
+  // A phone would have to reach a new router more than once a second to fill them. No distance is dropped for
+  // room: other origins then wait, but for this router's own.
+  static constexpr size_t kMaxSources = 256;
 
   Route* route_from(NeighbourId neighbour);
   Source* source_of(RouterId id);

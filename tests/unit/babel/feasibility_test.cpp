@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
@@ -55,18 +54,20 @@ TEST(Feasibility, NothingDerivedFromWhatWeAdvertisedIsFeasible) {
 
 TEST(Feasibility, TheSourcesOfAPrefixAreBounded) {
   Destination destination;
-  for (uint32_t i = 0; i < 100; ++i) destination.advertise(RouterId{i + 1}, {0, 0}, RouterId{}, i);
+  for (uint32_t i = 0; i < 2 * Destination::kMaxSources; ++i) {
+    const Route offered{RouterId{i + 1}, {0, 0}};
+    if (destination.is_feasible(offered))
+      destination.advertise(offered.origin, offered.distance, RouterId{}, i);
+  }
   EXPECT_EQ(destination.sources.size(), Destination::kMaxSources);
-  EXPECT_NE(destination.source_of(RouterId{99}), nullptr);
-  EXPECT_EQ(destination.source_of(RouterId{1}), nullptr);
 }
 
-TEST(ExpectedToFail, ADistanceStandsThoughItsPrefixHasManyOrigins) {
+TEST(Feasibility, ADistanceStandsThoughItsPrefixHasManyOrigins) {
   Destination destination;
   for (uint32_t i = 0; i <= Destination::kMaxSources; ++i)
     destination.advertise(RouterId{i + 1}, {5, 100}, RouterId{}, i);
   const Route stale{RouterId{1}, {5, 200}};
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(destination.is_feasible(stale)), "stale");
+  EXPECT_FALSE(destination.is_feasible(stale));
 }
 
 }  // namespace
