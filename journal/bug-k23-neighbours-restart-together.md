@@ -31,6 +31,7 @@ The wait of 1.5 s stays, for a file of 0.5.0. That release reads the longer file
 - Reading the old kernel's maps would take `CAP_SYS_ADMIN`.
 - The second daemon to start passed on the first one's new locations before any route, and the router beyond dropped those phones for 1.1 s. The hold of N51 now also covers a run whose forerunner has a trail.
 - A route that was learnt and lost again within the restart was not inherited, and its phones lost 3 s. The first guess, that their locations were too recent, was not the cause.
+- The fix for that gave live routes a trail too, so their held addresses were let through. The updates tester (a model) found it by reading. `Restarts.ARouteThatIsBackInheritsNoTrail` tests it.
 
 **Cost.** 45 kB of RAM and two bytes for each address of the pool, which is 0.5 MB for a /14, and twice that during a restart. Packets for a neighbour that died during the restart take the air for 10 s.
 A phone whose location is from over a second after the start does not follow an inherited trail, since it may have been elsewhere meanwhile.

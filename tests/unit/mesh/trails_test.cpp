@@ -53,6 +53,31 @@ TEST(Restarts, ALinkKeepsItsNumberThroughARestart) {
   EXPECT_TRUE(net.host(1).links == numbers);
 }
 
+TEST(Restarts, ARouteThatIsBackInheritsNoTrail) {
+  MeshNetwork net(3);
+  net.line();
+  net.run(5s);
+  Preserved last;
+  for (const auto& [number, hop] : net.host(1).links)
+    last.links[number] = {net.context(router_at(hop.value().address)).id, hop.value()};
+  for (const RouteView& route : net[1].mesh.routes()) {
+    last.routers.push_back({route.router, {route.seqno, route.metric}});
+    last.ways.push_back(0);
+    for (const auto& [number, link] : last.links) {
+      if (route.via == link.at) last.ways.back() = number;
+    }
+  }
+  const RouterId absent = net.context(2).id;
+  net.kill(2);
+  net.start(1, default_settings(), {}, {}, net.context(1).id.after_restarts(1));
+  net.context(1).restarting = true;
+  net[1].speaker.restore(last);
+  net[1].mesh.restore(last);
+  net.run(2s);
+  net.context(1).restarting = false;
+  EXPECT_EQ(net[1].mesh.on_restarted(), std::vector{net[1].mesh.find(absent).value()});
+}
+
 TEST(Trails, TheDefaultRoutesLastsWhileABorderTakesMinutesToCatchUp) {
   MeshNetwork net(3);
   net.line();
