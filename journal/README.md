@@ -346,6 +346,7 @@ found later. Those that are still open are among the [known issues](../README.md
 - [What no router can know about an order](limits-of-orders.md)
 - [A phone was again thrown off for a prefix that it gave up](bug-thrown-off-for-a-prefix-again.md)
 - [A phone was thrown off with its greeting unread](bug-thrown-off-unread.md)
+- [A feasibility distance was dropped for room](bug-distance-dropped-for-room.md)
 - [`trace`, `routers` and `switch` gave wrong answers](bug-tools-say-all-is-well.md)
 - [Connection tracking was not as the code assumed](bug-tracking-as-assumed.md)
 - [An update that cut routers off passed its trial](bug-trial-misses-what-was-lost.md)

@@ -20,3 +20,6 @@ In the second the entry must be cleared, or the phone's later return would go un
 
 **A second reader (a model)** finds no limit in what remains. A radio test shows that a listed phone's return sends [a layer 2 update](returns-rivals-and-strangers.md#a-return-to-a-stopped-daemon). On such radios, a router that took that for an arrival need not clear the entry.
 Under WPA3 the return would take a second longer, which is within the promise.
+
+**Tried, and not kept.** On open networks, the entries of the last 16 phones that had plainly left were not cleared. On real radios, a phone that hovered with stays of 2 to 3 s was reached at once each time,
+but its entry was still cleared at each roam, which was not traced. The entries need a bound, since they count against `max_num_sta`, so this would only make the race rarer.

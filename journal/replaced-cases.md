@@ -384,3 +384,7 @@ Another reader (a model), who wrote none of them, judged these.
 | `LeaveABorderAsGuessesOnlyIfItKnowsThem` demands that a young flow's guess is refused until it is answered. | The opposite for such a flow, since passing it [moved a call](bug-new-flows-stick-to-a-dead-provider.md#the-border-that-it-left-let-a-guess-out). | Not yet read |
 | `new-flows-among-slow-routers` is expected to fail on seed 7101, since 7103 all but holds. | As strict | Not yet read |
 | The dead line under a call must now be lost. Its expected failure calls a third host. | Stricter | Not yet read |
+
+## The sources of a prefix
+
+`TheSourcesOfAPrefixAreBounded` asserted that the oldest source is dropped, which was [the bug](bug-distance-dropped-for-room.md). It now advertises only feasible routes, as the router does, and asserts the bound, which is 256 in place of 32.
