@@ -320,6 +320,7 @@ found later. Those that are still open are among the [known issues](../README.md
 - [The pace did not follow a link that slowed down](bug-pace-misses-a-slowed-link.md)
 - [A socket got another public port if its peer spoke first](bug-peer-speaks-first.md)
 - [A call between two phones went one-way at the peer's border](bug-call-at-the-peers-border.md)
+- [A split of 20 minutes merges late over one lossy link](bug-long-split-merges-late.md)
 - [The portal and the resolver were out of reach](bug-portal-lost-with-the-uplink.md)
 - [With no way out, a new connection hung](bug-no-way-out-hangs.md)
 - [IPv6 that was routed to two borders lost half its connections](bug-ipv6-by-another-border.md)

@@ -4,9 +4,12 @@ import socket
 
 import pytest
 
-from rig import GATEWAY, Network, wait_for
-from rig.border import SERVER6
+from rig import GATEWAY, Network, holds_for, wait_for
+from rig.border import SERVER, SERVER6
 from rig.open_bug import open_bug, the_bug
+from rig.providers import connect
+from test_beside_other_settings import ip
+from test_border import PUBLIC
 from test_border_firewall import online_phone, source_seen
 from test_guards_fail_closed import district, heard
 
@@ -44,3 +47,22 @@ def test_with_no_way_out_a_question_is_refused(net: Network) -> None:
 
     with the_bug():
         wait_for("an error", is_refused, 13)
+
+
+@open_bug("an address is given up once the uplink has worked for a second without it")
+def test_a_second_public_address_may_be_gone_for_a_while(net: Network) -> None:
+    server, border, lamp = district(net)
+    ip(border, "address add 192.0.2.16 dev wan0")
+    ip(server, f"route add 192.0.2.16 via {PUBLIC}")
+    border.nft("table ip own { chain out { type nat hook postrouting priority srcnat;"
+               " oifname wan0 ip protocol 6 snat to 192.0.2.16; }; }")
+    phone = online_phone(net, border, lamp)
+    near, far = connect(server, SERVER, phone)
+    with near, far:
+        ip(border, "address delete 192.0.2.16/32 dev wan0")
+        holds_for("the other address works",
+                  lambda: wait_for("a datagram", lambda: source_seen(phone, server, SERVER)) == PUBLIC, 15)
+        ip(border, "address add 192.0.2.16 dev wan0")
+        far.send(b"news")
+        with the_bug():
+            assert heard(near, 10) and not near.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)

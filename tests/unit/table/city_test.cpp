@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "support/claims.hpp"
 #include "unit/table/node.hpp"
@@ -64,6 +64,16 @@ class CitysLeases : public testing::Test {
   TableNetwork net{4, 1, city_settings()};
   std::vector<Ipv4> disputed;
 };
+
+using CitysLeasesExpectedToFail = CitysLeases;
+
+TEST_F(CitysLeasesExpectedToFail, AllThatALongSplitLeftCrossesOneLossyLinkInTime) {
+  split(48'000, 100);
+  net.run(kLeftForTheLink);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(all_know(kNewLeases + 100)), "all_know");
+  net.run(kLeftForTheLink);
+  EXPECT_TRUE(all_know(kNewLeases + 100));
+}
 
 TEST_F(CitysLeases, ConflictsOvertakeTheOtherLeasesOfALopsidedSplit) {
   split(48'000, 3000);
