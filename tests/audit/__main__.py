@@ -13,7 +13,7 @@ from .checks import judge
 from .history import read_lab_run
 from .lateness import is_void, stalls
 from .record import Record
-from .story import ACTS, FOR_NAT, LEASE_S, Conditions, perform
+from .story import ACTS, CHORES, FOR_NAT, LEASE_S, Conditions, perform
 from .trace import trace
 
 
@@ -49,6 +49,8 @@ def main() -> int:
     parser.add_argument("--lab", type=Path, nargs=2, metavar=("SCENARIO", "HISTORY"),
                         help="run nothing, and check what the phones of a lab run saw")
     options = parser.parse_args()
+    if "revoke" in (options.acts or [])[:-1] or (options.acts or []).count("update") > 1:
+        parser.error("revoke can only be the last act, and update can be named only once")
     gc.disable()  # A collection over the growing record would stall the phones.
     if options.lab:
         record = read_lab_run(*options.lab)
@@ -62,7 +64,7 @@ def main() -> int:
                              sys.argv[1:])
         os.nice(-10)  # ahead of other tests
         nat = options.nat or options.only_surfers
-        every = [act for act in ACTS if nat or act not in FOR_NAT]
+        every = [act for act in ACTS if act not in CHORES and (nat or act not in FOR_NAT)]
         acts = options.acts or random.Random(options.seed).sample(every, len(every))
         print(f"{' '.join(acts)}; the record will be {folder / 'record.json'}", flush=True)
         # A tight pool reuses addresses. In a roomy one, no side of a split has cause to touch the other's.

@@ -6,6 +6,7 @@ import random
 import time
 from typing import Callable
 
+from .chores import THIEF
 from .district import District
 from .frames import mac_of
 from .logs import phone
@@ -29,11 +30,14 @@ class Desk:
 
     def _give(self, command: str, number: int) -> bool:
         district, confirmed = self._district, False
-        if answering := sorted(district.answering.copy()):
+        if answering := sorted(district.answering - ({THIEF} if district.signed else set())):
             began, router = district.now(), self._random.choice(answering)
-            with contextlib.suppress(OSError):
-                confirmed = bool(district.ask(router, PATIENCE_S, command=command,
-                                              what=mac_of(number).hex(":")))
+            mac = mac_of(number).hex(":")
+            if district.signed and command in ("ban", "unban"):
+                confirmed = district.order(router, command, mac, *district.signed).returncode == 0
+            else:
+                with contextlib.suppress(OSError):
+                    confirmed = bool(district.ask(router, PATIENCE_S, command=command, what=mac))
             self._record.orders.append(Order(began, district.now(), router, command, number, confirmed))
         return confirmed
 

@@ -11,7 +11,9 @@ import sys
 from pathlib import Path
 from typing import Iterator
 
-from rig import Network, Router
+from rig import BUILD, Network, Router
+from rig.switching import START_AGAIN
+from rig.waiting import repeating
 
 from .internet import Upstream
 from .logs import Logs
@@ -43,6 +45,7 @@ class District:
         self.radios = [Radio(router) for router in self.routers]
         self.upstreams = {number: Upstream(self.routers[number]) for number in record.uplinks}
         self.answering: set[int] = set()
+        self.signed: list[str] = []  # tidemeshctl's option, if there is an operator's key
         self._draw = draw = random.Random(seed)
         self._loss: dict[tuple[int, int], float] = {}
         self._logs = Logs(record, now)
@@ -124,6 +127,33 @@ class District:
         if not text.endswith(END):
             raise ConnectionAbortedError(request, text[-200:])
         return text
+
+    def order(self, number: int, *words: str | Path) -> "subprocess.CompletedProcess[str]":
+        router = self.routers[number]
+        return router.attempt(BUILD / "tidemeshctl", "--socket", router.folder / "control", *words)
+
+    def supervised(self) -> contextlib.AbstractContextManager[None]:
+        """A daemon that ends for an update is started again."""
+        stopping: dict[int, float] = {}
+
+        def look() -> None:
+            for number, daemon in enumerate(router.daemon for router in self.routers):
+                if number not in stopping and (not daemon.running() or "\nstopping\n" in daemon.output()):
+                    self.answering.discard(number)
+                    stopping[number] = self._note("stop", number).t
+                if number in stopping and not daemon.running():
+                    if daemon.wait() != START_AGAIN:
+                        self.record.crashes.append(f"router {number} ended with {daemon.wait()}")
+                    self.start(number)
+                    self.record.turns.append(Relaunch(stopping.pop(number), self.now(), number))
+
+        return repeating(look, 0.1)
+
+    def count_as_cut_off(self, number: int) -> None:
+        """For good, though its links still carry frames."""
+        self.record.revoked.append(number)
+        for link in (link for link in self.record.links if number in link):
+            self._note("cut", *link)
 
     def back_up(self) -> None:
         for router in self.routers:

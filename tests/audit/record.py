@@ -170,6 +170,16 @@ class Listing(NamedTuple):
     phones: list[int]
 
 
+class Inspection(NamedTuple):
+    t: float
+    router: int
+    after: str  # bad update, good update, backup, restore or revoke
+    new_program: bool
+    new_settings: bool
+    reach: int  # in routers, itself included
+    leases: dict[str, float]  # with their ends. For a backup, only those of its own phones.
+
+
 class Loop(NamedTuple):
     """A packet for this address ran out of hops."""
 
@@ -246,6 +256,9 @@ class Record:
     flows: list[Flow] = field(default_factory=list)
     orders: list[Order] = field(default_factory=list)
     listings: list[Listing] = field(default_factory=list)
+    inspections: list[Inspection] = field(default_factory=list)
+    turns: list[Relaunch] = field(default_factory=list)  # the restarts that daemons asked for
+    revoked: list[int] = field(default_factory=list)
 
     @property
     def pool_size(self) -> int:
@@ -260,7 +273,8 @@ class Record:
         for key, kind in [("sights", Sight), ("faults", Fault), ("probes", Probe), ("loops", Loop),
                           ("adverts", Advert), ("arps", Arp), ("terms", Terms), ("twins", Spell),
                           ("stale", Spell), ("calls", Call), ("logs", Logged), ("relaunches", Relaunch),
-                          ("orders", Order), ("listings", Listing)]:
+                          ("orders", Order), ("listings", Listing), ("inspections", Inspection),
+                          ("turns", Relaunch)]:
             saved[key] = [kind(*row) for row in saved.get(key, [])]
         saved["links"] = [tuple(link) for link in saved["links"]]
         saved["tables"] = [Table(t, until, router, [Lease(*row) for row in leases],

@@ -5,6 +5,7 @@ from typing import Callable
 from .checks.access import ADVERT_FORM, GATEWAY_MAC
 from .frames import mac_of
 from .record import INTERNET, Advert, Arp, Call, Conflict, Fault, Lease, Loop, Probe, Record, Sight, Table
+from .record import Inspection, Relaunch
 from .record import Flow, Listing, Logged, Order, Packet, Spell, Terms, public_address
 
 POOL = "100.64.0.0/24"
@@ -131,6 +132,20 @@ def harbour() -> Record:
                     flow("questions", 1, 4, 11, range(23, 110), range(31, 61)),
                     flow("questions", 2, 4, 11, range(23, 110), range(23, 52))]
     record.flows[0].ending = "refused"
+    return record
+
+
+def workshop() -> Record:
+    """Three routers in a line are updated. The first is then restored, and the last revoked."""
+    record = Record(3, [(0, 1), (1, 2)], 3600, POOL, end=60, revoked=[2])
+    record.faults = [Fault(0, "start", router) for router in range(3)]
+    record.turns = [Relaunch(20, 22, 1), Relaunch(23, 25, 0), Relaunch(23, 25, 2)]
+    record.inspections = [
+        Inspection(10, 1, "bad update", False, False, 3, {}),
+        Inspection(30, 1, "good update", True, True, 3, {}),
+        Inspection(40, 0, "backup", True, True, 3, {A: 90, B: 44}),
+        Inspection(45, 0, "restore", True, True, 1, {A: 90}),
+        *(Inspection(55, router, "revoke", True, True, reach, {}) for router, reach in enumerate([2, 2, 1]))]
     return record
 
 

@@ -9,8 +9,9 @@ from functools import partial
 from pathlib import Path
 from typing import Callable
 
-from rig import BUILD, KEY, Network
+from rig import BUILD, KEY, Network, updating
 
+from .chores import Chores
 from .crowd import Crowd
 from .delay import Delay
 from .desk import Desk
@@ -44,7 +45,8 @@ class Conditions:
 
 
 class Story:
-    def __init__(self, district: District, crowd: Crowd, seed: int, load: int) -> None:
+    def __init__(self, district: District, crowd: Crowd, seed: int, load: int, chores: Chores | None) -> None:
+        self.chores = chores
         self.district = district
         self.crowd = crowd
         self.desk = Desk(district, seed, load)
@@ -295,6 +297,23 @@ class Story:
         time.sleep(HANG_S)
         self.district.plug(border, True)
 
+    def update(self) -> None:
+        """A bundle that cannot start is given, and then a sound one."""
+        assert self.chores
+        self.chores.update(self.random.choice(self.everyone))
+
+    def restore(self) -> None:
+        """Three lampposts in turn are cut off, lose their disks, and get their backups."""
+        assert self.chores
+        for victim in self.random.sample(sorted({*self.everyone} - {*self.district.upstreams}), 3):
+            self.chores.restore(victim)
+            time.sleep(CALM_S)
+
+    def revoke(self) -> None:
+        """A lamppost is stolen, and revoked while another is off. Both then get power where they stood."""
+        assert self.chores
+        self.chores.revoke(*self.random.sample(self.everyone[12:19], 2))
+
     def tell(self, acts: list[str], only_surfers: bool) -> None:
         for router in self.everyone:
             self.district.start(router)
@@ -323,8 +342,9 @@ ACTS: dict[str, Callable[[Story], None]] = {
     for act in [Story.crash, Story.pause, Story.blackout, Story.flap, Story.split, Story.clash, Story.mayhem,
                 Story.gale, Story.dawn, Story.restart, Story.rekey, Story.upstream, Story.ferry, Story.stall,
                 Story.crawl, Story.jam, Story.rift, Story.relics, Story.relaunch, Story.commute,
-                Story.lampposts, Story.outage, Story.drought]}
+                Story.lampposts, Story.outage, Story.drought, Story.update, Story.restore, Story.revoke]}
 FOR_NAT = ["lampposts", "outage", "drought"]  # A run without NAT has these only if they are named.
+CHORES = ["update", "restore", "revoke"]  # So has any run, which then has an operator's key.
 
 
 def perform(folder: Path, given: Conditions, seed: int, acts: list[str], **settings: object) -> Record:
@@ -334,6 +354,8 @@ def perform(folder: Path, given: Conditions, seed: int, acts: list[str], **setti
     if given.nat:
         record.uplinks.append(routers // 2)
         settings["portal_page"] = "http://10.99.0.1/"
+    desk = updating.Desk(folder / "desk") if set(acts) & set(CHORES) else None
+    settings["operator_key"] = desk and desk.key
     network, now = Network(folder), Clock()
     with contextlib.closing(network), contextlib.ExitStack() as helpers:
         district = District(network, record, now, seed, "jam" in acts, given.delay_ms > 0, pool=pool,
@@ -352,7 +374,7 @@ def perform(folder: Path, given: Conditions, seed: int, acts: list[str], **setti
         crowd.air.pongs_by_scope = given.pongs_by_scope
         tables = Tables(district)
         with ThreadPoolExecutor(routers + 2) as threads:
-            story = Story(district, crowd, seed, load)
+            story = Story(district, crowd, seed, load, Chores(district, desk) if desk else None)
             told = threads.submit(story.tell, acts, given.only_surfers)
             readers = [threads.submit(tables.follow, router, lambda: not told.done())
                        for router in range(routers)]

@@ -11,6 +11,7 @@ from .checks.access import GATEWAY_MAC
 from .record import INTERNET, Arp, Call, Fault, Flow, Lease, Loop, Probe, Record, Relaunch, Sight
 from .samples import A, B, C, D, FIRM, TENTATIVE, Doctor
 from .samples import ack, advert, correct, firm_row, flow, harbour, nak, probe, promenade, said, seen
+from .samples import workshop
 
 
 def split_in_half(record: Record) -> None:
@@ -149,12 +150,29 @@ HARBOUR_DOCTORS: dict[str, Doctor] = {
     "orders.listed": lambda record: record.listings[2].phones.append(1),
     "small_fragment.served": seen(*(Sight(t, 1, "asked", 4) for t in range(62, 80)), without=61.1),
 }
+
+
+def inspected(place: int, **lie: Any) -> Doctor:
+    def doctor(record: Record) -> None:
+        record.inspections[place] = record.inspections[place]._replace(**lie)
+    return doctor
+
+
+WORKSHOP_DOCTORS: dict[str, Doctor] = {
+    "update.goes_back": inspected(0, new_program=True),
+    "update.installed": inspected(1, new_settings=False),
+    "update.takes_turns": lambda record: record.turns.append(Relaunch(24, 26, 1)),
+    "restore.brings_back": inspected(3, leases={}),
+    "revoke.keeps_members": inspected(4, reach=1),
+    "revoke.shuts_out": inspected(6, reach=3),
+}
 CASES = [pytest.param(make, check, doctor, id=f"{make.__name__}-{check}")
-         for make, doctors in [(correct, DOCTORS), (promenade, PROMENADE_DOCTORS), (harbour, HARBOUR_DOCTORS)]
+         for make, doctors in [(correct, DOCTORS), (promenade, PROMENADE_DOCTORS), (harbour, HARBOUR_DOCTORS),
+                               (workshop, WORKSHOP_DOCTORS)]
          for check, doctor in doctors.items()]
 
 
-@pytest.mark.parametrize("make", [correct, promenade, harbour])
+@pytest.mark.parametrize("make", [correct, promenade, harbour, workshop])
 def test_a_correct_record_passes(make: Callable[[], Record]) -> None:
     verdict = judge(make())
     assert not verdict.broken, verdict.summary()
@@ -194,5 +212,5 @@ def names_in(*files: Path, quote: str) -> set[str]:
 def test_every_check_has_a_doctor_and_a_promise() -> None:
     here = Path(__file__).parent
     checks = names_in(*here.glob("checks/*.py"), quote='"')
-    assert checks == {*DOCTORS, *PROMENADE_DOCTORS, *HARBOUR_DOCTORS}
+    assert checks == {*DOCTORS, *PROMENADE_DOCTORS, *HARBOUR_DOCTORS, *WORKSHOP_DOCTORS}
     assert checks == names_in(here / "promises.md", quote="`")

@@ -1,7 +1,7 @@
 """The promises, each as a function of the record. ../promises.md lists which check covers what."""
 
 from ..record import Record
-from . import access, conflicts, flows, leases, orders, reach, tables
+from . import access, chores, conflicts, flows, leases, orders, reach, tables
 from .inquiry import Inquiry, Verdict
 
 CHECKS = [tables.check_answers, tables.check_claims, tables.check_tables,
@@ -12,7 +12,8 @@ CHECKS = [tables.check_answers, tables.check_claims, tables.check_tables,
           conflicts.check_duplicates, conflicts.check_events, conflicts.check_clones,
           access.check_terms, access.check_arp, access.check_adverts, access.check_prefixes,
           access.check_guards,
-          flows.check_flows, orders.check_lists, orders.check_subjects]
+          flows.check_flows, orders.check_lists, orders.check_subjects,
+          chores.check_updates, chores.check_restores, chores.check_revocations]
 
 
 def judge(record: Record) -> Verdict:
