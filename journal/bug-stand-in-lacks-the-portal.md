@@ -12,3 +12,6 @@ The settings are also copied beside the configuration. That copy is a slot with 
 **Cost.** The systemd unit opens one more folder for writing, so this needs the package. A router that is wiped keeps the copy, and lists a fault until it has the update again. `nat` counts as the machine's, since it needs a module.
 
 **Tests.** `test_a_portal_that_an_update_turned_on_stays_on`, `test_a_router_that_cannot_obey_an_updates_settings_runs_but_serves_no_phones` and `test_a_router_with_a_new_disk_fetches_its_update_again`. All failed on 36c131dd.
+
+**Still open,** as a tester (a model) found. An update that is installed while the disk is away stays under the mount point, and outranks the copy at each later late boot. The copy should keep its serial, and older slots yield to it.
+And 0.5.0's program does not refresh the copy when it passes a trial, so that waits for the next start.

@@ -76,3 +76,5 @@ It does not cover the desk's return: a router could then learn of the undoing, b
 **A second reader (a model)** finds no limit here. If the late router waits, the second history loses only the time until the desk returns. If it follows, the first needs a visit. It already waits beside a small fragment.
 
 **Tests.** `test_a_router_makes_no_switch_that_was_undone_though_it_hears_only_a_straggler`, and `Switchover.*`.
+
+**Untried.** `Switched` could end with the size of the sender's fragment, if that is no majority. A listener that is apart would then wait, unless the two fragments are all the routers that it knows. A handed order needs the same test.

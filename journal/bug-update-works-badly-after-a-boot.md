@@ -7,8 +7,10 @@
 **Fix.** `ColdStart` compares the update with what ran before it, by turns. It differs from the first fix in four ways:
 
 - The earlier program [keeps the update's portal](bug-stand-in-lacks-the-portal.md).
-- A loss that a late neighbour or provider explains is waited out for ten minutes. Only a missing interface, or one that cannot be set up, is judged after three.
-- Any loss of the router's own counts, and the earlier program must mend one without bringing another. A lost way out does not count, or a whole district would restart at once.
+- Being alone is waited out for ten minutes. A missing interface, or one that cannot be set up, is judged after three.
+- The earlier program must mend one of those without bringing another.
+
+**A wrong guess.** At first a lost carrier, uplink or hostapd counted too. A tester (a model) showed that one dark cable then sent a healthy router to its stale `mesh`, which cut off live neighbours (`test_a_cable_whose_far_end_is_off_after_a_boot_is_no_reason_to_restart`).
 - No verdict against the update lasts. A neighbour that comes and goes at just the wrong times costs it six hours.
 
 **Cost.** A router that stays alone after an update's first boot restarts twice an hour. One with a bad update is unwell for three minutes in every six hours. These restarts take no turns with the neighbours.

@@ -7,10 +7,7 @@ namespace tidemesh::shell {
 namespace {
 
 constexpr const char* kSetsUp = "can set up its interfaces";
-constexpr const char* kWayOut4 = "has a way out for IPv4";
-constexpr const char* kWayOut6 = "has a way out for IPv6";
-constexpr const char* kNoWayOut = "it has no way out";
-constexpr const char* kBehind = "it has not caught up";
+constexpr const char* kServes = "serves phones";
 constexpr const char* kAlone = "it reaches no other router";
 
 std::string no_longer(const std::string& service) { return "it no longer " + service; }
@@ -23,9 +20,9 @@ std::vector<std::string> ailments_in(const Json& status) {
   auto ailments = status.at("faults").get<std::vector<std::string>>();
   // These come with the load or by the operator's hand, whichever program runs.
   for (const auto& [subject, text] : os::faults_by_subject()) std::erase(ailments, text);
-  if (status.at("ready") != true) ailments.emplace_back(kBehind);
+  if (status.at("ready") != true) ailments.emplace_back("it has not caught up");
   if (status.at("routers") == 1) ailments.emplace_back(kAlone);
-  if (status.at("way_out") == "none") ailments.emplace_back(kNoWayOut);
+  if (status.at("way_out") == "none") ailments.emplace_back("it has no way out");
   if (status.at("uplink") == false) ailments.emplace_back("its uplink does not work");
   for (const Json& interface : status.at("interfaces")) {
     if (interface.at("up") != true) ailments.push_back(not_up(interface));
@@ -46,11 +43,11 @@ Condition Condition::of(const Json& status, const std::function<bool(InterfaceId
   for (const Json& interface : status.at("interfaces")) {
     const Json& role = interface.at("role");
     if (role == "mesh" && matters(mesh++)) services.push_back(meshes_by(interface.at("name")));
-    if (role == "access" && interface.at("up") == true) services.emplace_back("serves phones");
+    if (role == "access" && interface.at("up") == true) services.emplace_back(kServes);
   }
   if (status.at("uplink") == true) services.emplace_back("has a working uplink");
-  if (status.at("way_out_ipv4") != "none") services.emplace_back(kWayOut4);
-  if (status.at("way_out_ipv6") != "none") services.emplace_back(kWayOut6);
+  if (status.at("way_out_ipv4") != "none") services.emplace_back("has a way out for IPv4");
+  if (status.at("way_out_ipv6") != "none") services.emplace_back("has a way out for IPv6");
   size_t radios = 0;
   for (const Json& hostapd : status.at("hostapd")) {
     if (hostapd.at("attached") == true)
@@ -85,16 +82,24 @@ std::vector<std::string> services_left_in_kernel() {
 }
 
 ColdStart::Losses losses_after_boot(const Json& status, const Condition& before) {
-  std::vector<std::string> all = Condition::of(status).losses_since(before);
-  for (const std::string& far : {no_longer(kWayOut4), no_longer(kWayOut6), {kNoWayOut}, {kBehind}})
-    std::erase(all, far);
-  std::ranges::sort(all);
-  const auto lost = [&](const std::string& loss) { return std::ranges::binary_search(all, loss); };
-  // A modem's interface may come at any time.
-  const bool lacks_interface = std::ranges::any_of(status.at("interfaces"), [&](const Json& interface) {
-    return interface.at("role") != "uplink" && interface.at("present") != true && lost(not_up(interface));
-  });
-  return {.all = all, .alone = lost(kAlone), .own_fault = lacks_interface || lost(no_longer(kSetsUp))};
+  const std::vector<std::string> any = Condition::of(status).losses_since(before);
+  const auto lost = [&](const std::string& loss) { return std::ranges::count(any, loss) > 0; };
+  const auto present = [&](const char* role) {
+    return std::ranges::count_if(status.at("interfaces"), [&](const Json& interface) {
+      return interface.at("role") == role && interface.at("present") == true;
+    });
+  };
+  const auto meshes = [](const std::string& service) { return service.starts_with(meshes_by("")); };
+  ColdStart::Losses losses{.alone = lost(kAlone)};
+  // Names may differ between the two that are compared.
+  if (present("mesh") < std::ranges::count_if(before.services, meshes))
+    losses.all.emplace_back("it lacks a mesh interface");
+  if (present("access") == 0 && lost(no_longer(kServes))) losses.all.push_back(no_longer(kServes));
+  if (lost(no_longer(kSetsUp))) losses.all.push_back(no_longer(kSetsUp));
+  losses.own_fault = !losses.all.empty();
+  if (losses.alone) losses.all.emplace_back(kAlone);
+  std::ranges::sort(losses.all);
+  return losses;
 }
 
 }  // namespace tidemesh::shell

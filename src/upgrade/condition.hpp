@@ -20,7 +20,7 @@ struct Condition {
 // 0.5.0 notes no services. But the kernel has its neighbours' addresses until the next daemon takes over.
 std::vector<std::string> services_left_in_kernel();
 
-// Without those that only routers far away can mend, for which the whole district would restart at once.
+// A lost carrier, uplink or hostapd is left out, since it says nothing of the update.
 ColdStart::Losses losses_after_boot(const Json& status, const Condition& before);
 
 }  // namespace tidemesh::shell

@@ -430,6 +430,7 @@ def test_an_update_that_loses_one_of_two_links_after_a_power_cut_yields(net: Net
     wait_for("its loss", lambda: routers[2].number("routers") == 1)
     with supervised([router]):
         wait_for("the link to be used again", lambda: routers[2].number("routers") == 3, 75)
+        wait_for_steps(router, "next", went_back=1, unaware=2)
 
 
 def test_an_update_stays_if_what_ran_before_it_does_no_better(net: Network, desk: Desk) -> None:
@@ -440,3 +441,14 @@ def test_an_update_stays_if_what_ran_before_it_does_no_better(net: Network, desk
         assert not wait_for_steps(router, "u1", installed=1, unaware=1)["stopped"]
         wait_for_settings(router, 1)
     assert "update" not in str(router.ctl("status")["faults"])
+
+
+def test_a_cable_whose_far_end_is_off_after_a_boot_is_no_reason_to_restart(net: Network, desk: Desk) -> None:
+    _, router, far = routers = started(net, desk, 3)
+    update(desk, routers, 1)
+    for each in [router, far]:
+        each.kill()
+    far.run(f"ip link set {far.mesh[0]} down")
+    begin_another_boot(router)
+    start_as_it_is(router)
+    holds_for("it keeps its update", router.daemon.running, 110)
