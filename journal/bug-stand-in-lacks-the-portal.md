@@ -13,5 +13,6 @@ The settings are also copied beside the configuration. That copy is a slot with 
 
 **Tests.** `test_a_portal_that_an_update_turned_on_stays_on`, `test_a_router_that_cannot_obey_an_updates_settings_runs_but_serves_no_phones` and `test_a_router_with_a_new_disk_fetches_its_update_again`. All failed on 36c131dd.
 
-**Still open,** as a tester (a model) found. An update that is installed while the disk is away stays under the mount point, and outranks the copy at each later late boot. The copy should keep its serial, and older slots yield to it.
-And 0.5.0's program does not refresh the copy when it passes a trial, so that waits for the next start.
+**A hole in the fix,** which a tester (a model) found. An update that is installed while the disk is away stays under the mount point, and outranked the copy at each later late boot. The copy now has its serial, and an older slot only stands in for it (`test_an_old_update_beneath_a_late_disk_turns_no_portal_off`).
+
+**Still open.** 0.5.0's program does not refresh the copy when it passes a trial, so that waits for the next start.

@@ -43,6 +43,12 @@ constexpr admin::Serial kSerialOfCopy = 1ms;
 
 bool is_there(const std::string& path) { return access(path.c_str(), F_OK) == 0; }
 
+// As is an update that was installed beneath a late disk's mount point, and has been hidden since.
+bool older_than_copy(const std::string& slot, const std::string& copy) {
+  return !slot.empty() && !copy.empty() &&
+         load_fields<Slots::Note>(slot + kNote).serial < load_fields<Slots::Note>(copy + kNote).serial;
+}
+
 // It is kept in the environment, which needs no disk, and outlasts exec.
 struct Choice {
   admin::Serial in_use;
@@ -122,6 +128,7 @@ Slots::Overrides Slots::settings() const {
     return !slot.empty() && is_there(slot + kSettings) ? slot + kSettings : "";
   };
   const std::string slot = in_use();
+  if (older_than_copy(on_trial() ? slot : last_passed(), copy_)) return {file_in(slot), file_in(copy_)};
   return {file_in(slot), on_trial() || slot == last_passed() ? "" : file_in(last_passed())};
 }
 
@@ -142,7 +149,7 @@ Slots::Contents Slots::contents() const {
     contents.trial = note_in(in_use());
     return contents;
   }
-  contents.only_copy = !copy_.empty() && last_passed() == copy_;
+  contents.only_copy = (!copy_.empty() && last_passed() == copy_) || older_than_copy(last_passed(), copy_);
   contents.stands_in = note_in(folder_ + kCurrent).serial > contents.current.serial && !outdated();
   std::optional<ColdStart> cold = outdated() ? std::nullopt : cold_start();
   // The one whose turn it is may have failed to start.
@@ -357,14 +364,14 @@ void Slots::pass_trial() const {
 }
 
 void Slots::copy_settings() const try {
-  if (copy_.empty() || !is_there(folder_ + kCurrent)) return;
+  if (copy_.empty() || !is_there(folder_ + kCurrent) || older_than_copy(folder_ + kCurrent, copy_)) return;
   const std::string original = folder_ + kCurrent + kSettings;
   const std::string text = os::is_absent(original) ? "" : os::read_text(original);
   if (text == os::read_text_if_there(copy_ + kSettings)) return;
   os::make_folders(copy_, 0700);
   os::sync_folder(os::folder_of(copy_));
   text.empty() ? fs::remove(copy_ + kSettings) : os::replace_file(copy_ + kSettings, os::bytes_of(text));
-  os::sync_folder(copy_);
+  save_fields(copy_ + kNote, Note{note_in(folder_ + kCurrent).serial});
 } catch (const std::system_error& error) {
   os::log("{}; if its disk is mounted late, this router will lack the update's settings", error.what());
 }

@@ -34,7 +34,7 @@ bool is_switching(const Json& status) {
 
 std::string fault_in(const Slots::Contents& contents, const std::string& copy) {
   if (contents.only_copy)
-    return "state_dir lacks the last update, so the installed program runs with the settings in " + copy;
+    return "state_dir lacks the last update, so an earlier program runs with the settings in " + copy;
   if (!contents.stands_in) return {};
   return contents.cold_start
              ? "this router was unwell after its boot, so what ran before the last update runs for a while"

@@ -452,3 +452,15 @@ def test_a_cable_whose_far_end_is_off_after_a_boot_is_no_reason_to_restart(net: 
     begin_another_boot(router)
     start_as_it_is(router)
     holds_for("it keeps its update", router.daemon.running, 110)
+
+
+def test_an_old_update_beneath_a_late_disk_turns_no_portal_off(net: Network, desk: Desk) -> None:
+    router = lone_router(net, desk)
+    update(desk, [router], 1)
+    router.attempt("cp -a state beneath")
+    update(desk, [router], 2, PORTAL_PAGE)
+    router.kill()
+    router.run("sh -ec 'mv state disk; mv beneath state'")
+    start_as_it_is(router)
+    router.wait_ready()
+    assert router.ctl("captive", "02:00:00:00:99:01")["captive"] and router.ctl("status")["faults"]
