@@ -24,7 +24,7 @@
 
 **Two after a fault** came from the same tester.
 
-- All were lost while the exit's daemon restarted, since that border left the list. Keeping those out of reach was not enough: a new daemon first says that its IPv6 is down. A border that has carried IPv6 now stays on the list.
+- All were lost while the exit's daemon restarted, since that border left the list. Keeping those out of reach was not enough: a new daemon first says that its IPv6 is down. A border whose IPv6 has worked now stays on the list. Keeping those that had only been in doubt drew needless errors for copied fragments, which `test_fragments_follow_their_flow` caught.
 - A call stayed one-way after a provider's outage of 130 s. The border's record of a flow outlived the kernel's, and each answer that the firewall dropped renewed it. Now an unjudged packet renews nothing, and is copied unless its flow has passed within 30 s.
 
 The tests are `test_answers_by_another_border_outlast_a_restart_of_the_exit` and `test_answers_that_a_firewall_drops_keep_no_flow_at_its_border`. The cost is copies for a border that no longer has the prefix.

@@ -69,10 +69,16 @@ void Uplink::follow(const Interfaces& interfaces) {
 
 void Uplink::follow(const mesh::Borders& borders) {
   std::vector others = borders.all();
-  // One that has carried IPv6 may still have flows, since it may only be restarting.
+  // One whose IPv6 has worked may still have flows, since it may only be restarting.
+  std::set<ExitId> proved;
+  for (const auto& each : others) {
+    if (each.upstream.v6 == Upstream::working || proved_in_ipv6_.contains(each.exit))
+      proved.insert(each.exit);
+  }
+  proved_in_ipv6_ = std::move(proved);
   std::erase_if(others, [&](const auto& each) {
     return each.anchor == kSelf ||
-           (each.upstream.v6 == Upstream::down && std::ranges::count(ipv6_borders_, each.exit) == 0);
+           (each.upstream.v6 == Upstream::down && !proved_in_ipv6_.contains(each.exit));
   });
   std::ranges::stable_sort(others, std::greater(),
                            [](const auto& each) { return std::pair(each.lost, each.rank(false)); });

@@ -96,6 +96,7 @@ class Uplink {
   std::vector<Family> families_;  // IPv4 first
   Time readdressed_;
   std::vector<ExitId> ipv6_borders_;  // the others, best first
+  std::set<ExitId> proved_in_ipv6_;   // of the borders that are listed
   Upstreams told_;
   bool has_told_ = false;
   Worker worker_;

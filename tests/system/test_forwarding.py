@@ -117,6 +117,7 @@ def test_a_new_daemon_uses_nothing_that_the_last_one_left(net: Network, mode: di
     rules = first.run("ip rule")
     for router in street.routers:
         router.kill()
+    first.run("rm -f /run/tidemesh/control.restart")  # with it, the last routes are kept as trails
     first.start()
     first.wait_ready()
     street.near.wait_to_ping(GATEWAY)
