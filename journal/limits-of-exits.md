@@ -37,7 +37,9 @@ No limit has been accepted for these, so they are known issues. The explorer fou
 
 The unreported return had left the known issues in f0b7bfcc with no fix. Its [other form](browsing-phones.md#ten-minutes), a call that sends before its ARP request, has no test.
 
-## Proposed, and not yet read
+## Borders that have never met
+
+A second reader (a model) has since accepted this one as a limit.
 
 | Case | One history | Its twin | What a router does |
 |---|---|---|---|
