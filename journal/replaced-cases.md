@@ -388,3 +388,33 @@ Another reader (a model), who wrote none of them, judged these.
 ## The sources of a prefix
 
 `TheSourcesOfAPrefixAreBounded` asserted that the oldest source is dropped, which was [the bug](bug-distance-dropped-for-room.md). It now advertises only feasible routes, as the router does, and asserts the bound, which is 256 in place of 32.
+
+## Changes since 36c131dd
+
+Judged by a second reader (a model), who wrote none of them. This covers the rows above that say "Not yet read". Scenarios were run in the simulator on both builds. Unit and system tests were only read.
+
+| Change | Verdict |
+|---|---|
+| The lab lets an unanswered flow move if its exit failed in its first 2 s. | **Looser,** and accepted: such a flow is owed another exit. Three scenarios hold only by this excuse, so they show no fix, and the known issue stays. |
+| `ABusyDay...` allows 145 MB a day in place of 3. | **Looser,** as the stated cost of a fix. The test of an orphaned admission went with its code, and `APowerCutThatIsItselfTheSplit...` covers it. |
+| `OneClock.*`, for `DatesEveryDisk...` | **Looser,** twice. A dead lease need only yield, and now only by the clock of either phone's router. |
+| A failed disk is no keeper after a restart. | **Looser** for a router that then starts alone, and stricter on the answer. Accepted. |
+| Every disk fails in `found-clone-discovers-in-vain`. | A changed workload, but as strict. The old one breaks no promise now, and only lacks its unanswered DISCOVER. |
+| Half of the explorer's seeds have layer 2 updates. | **Thinner:** only the other half can have an unreported return. The steps are the same. |
+| `lone-router-meets-a-split-district` ran on one seed in place of 300. | **Looser, and restored.** All 300 hold. |
+| `new-flows-among-slow-routers` has seed 7101. | Accepted, since it shows a bug that is still open. Seed 7103 still breaks `roam_reached` 7 times. |
+| `AConnectionInIpv6CanBeProdded` | **Narrower:** it hands in the ends that it used to learn. The system tests of IPv6 listeners cover that. |
+| `AHandshakeLeaves...`, `ALinkKeepsItsNumber...`, `LeaveABorderAsGuesses...`, the lost disk's id, the busy portal, the late portal, the spares and the dead line | Rewritten, and as strict |
+| Five scenarios of leases, rivals and a silent call lost their marks. | Each fails before and holds now, with no reset excused. |
+| `TheSourcesOfAPrefixAreBounded` | It asserted the bug. Its bound is now 256 in place of 32, and is tried only with feasible routes. Accepted. |
+| The other tests that lost their marks, the audit's released claims and the check of a ready router | As strict, or stricter |
+
+| Proposed limit | Verdict |
+|---|---|
+| A lease that only wall clocks show to be over keeps its address and prefix. | A limit. A long blackout looks like a short one with a time server that is ahead. |
+| A firm lease loses a conflict by a wrong clock. | A limit only if every synchronised clock in reach is wrong. One wrong clock among right ones can be seen, so that is a known issue. |
+| `call-between-borders-that-never-met` | A limit. The call moves at a lone router that knows the phone and no other border, and a new stream there must work in 2 s. |
+| Of two public addresses, one that returns 3 s late loses its connections. | **No limit.** It does look like an address that has gone for good. But those connections may hang for 40 s, so a wait of 30 s suits both. |
+| A DISCOVER in a firm lease's last 0.4 s gets a tentative one. | **No limit.** The audit allows a firm answer for 5 s after the end, so a firm one suits both. |
+
+Every test that the known issues name exists.
