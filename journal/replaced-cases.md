@@ -407,7 +407,7 @@ Judged by a second reader (a model), who wrote none of them. This covers the row
 | `AHandshakeLeaves...`, `ALinkKeepsItsNumber...`, `LeaveABorderAsGuesses...`, the lost disk's id, the busy portal, the late portal, the spares and the dead line | Rewritten, and as strict |
 | Five scenarios of leases, rivals and a silent call lost their marks. | Each fails before and holds now, with no reset excused. |
 | `TheSourcesOfAPrefixAreBounded` | It asserted the bug. Its bound is now 256 in place of 32, and is tried only with feasible routes. Accepted. |
-| `test_a_new_daemon_uses_nothing...` removes the restart file first. | **Narrower,** and accepted, since it demanded a loss that is now fixed. It no longer looks for doubled rules or filters after a graceful restart. |
+| `test_a_new_daemon_uses_nothing...` removes the restart file first. | **Narrower,** and accepted, since it demanded a loss that is now fixed. It no longer looks for doubled rules or filters after a graceful restart. **Since:** it also runs with the file, once the trail has ended. |
 | The other tests that lost their marks, the audit's released claims and the check of a ready router | As strict, or stricter |
 
 | Proposed limit | Verdict |

@@ -111,16 +111,21 @@ def test_forwarding_outlasts_the_daemon(net: Network, mode: dict[str, Any]) -> N
                   and street.near.pings(street.far.address6()), 2)
 
 
-def test_a_new_daemon_uses_nothing_that_the_last_one_left(net: Network, mode: dict[str, Any]) -> None:
+@pytest.mark.parametrize("graceful", [False, True], ids=["afresh", "graceful"])
+def test_a_new_daemon_uses_nothing_that_the_last_one_left(
+        net: Network, mode: dict[str, Any], graceful: bool) -> None:
     first, second = net.line(2, **mode)
     street = populate(net, [first, second])
     rules = first.run("ip rule")
     for router in street.routers:
         router.kill()
-    first.run("rm -f /run/tidemesh/control.restart")  # with it, the last routes are kept as trails
+    if not graceful:
+        first.run("rm -f /run/tidemesh/control.restart")
     first.start()
     first.wait_ready()
     street.near.wait_to_ping(GATEWAY)
+    if graceful:
+        wait_for("any inherited trail to end", lambda: not street.near.pings(street.far.address), 15)
     assert not street.near.pings(street.far.address)
     assert not street.near.pings(street.far.address6())
     assert street.far.address not in first.run("ip route show table all")
