@@ -23,3 +23,10 @@ Under WPA3 the return would take a second longer, which is within the promise.
 
 **Tried, and not kept.** On open networks, the entries of the last 16 phones that had plainly left were not cleared. On real radios, a phone that hovered with stays of 2 to 3 s was reached at once each time,
 but its entry was still cleared at each roam, which was not traced. The entries need a bound, since they count against `max_num_sta`, so this would only make the race rarer.
+
+## The audit once saw it late
+
+In a merge on a busy machine, a phone was thrown off 0.26 s after its return, where the audit allows 0.15 s for a command that crosses it. Its router had already taken its route again.
+
+The likely cause is the audit's stand-in for hostapd. It read one command in each turn of the phones' loop, and turns then took about 0.1 s, so a command behind three others waited.
+It now reads all that wait. No limit changed. The record does not have the time at which the command was sent, so that cause is not proved.

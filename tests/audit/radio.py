@@ -38,6 +38,12 @@ class Radio(Device):
         return f"{mac_of(phone).hex(':')}\nflags=[AUTHORIZED]\nconnected_time={seconds}\n"
 
     def serve(self, deauthenticate: Callable[[int], None]) -> None:
+        """All that waits, since a turn of the phones' loop can take 0.1 s."""
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                self._answer(deauthenticate)
+
+    def _answer(self, deauthenticate: Callable[[int], None]) -> None:
         request, asker = self.control.recvfrom(256)
         command, *words = request.decode().split()
         phone = phone_of(octets(words[0])) if words and command != "SET" else -1
