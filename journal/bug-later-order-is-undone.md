@@ -70,8 +70,8 @@ A busy router saved others' admissions every ten minutes, or sooner if news stop
 
 ## Two blackouts with no wall clock
 
-An admission from between them ended early at the merge, since nothing could date it. Its giver now moves any admission of an unknown era by the whole jump, unless a time server stamped it.
+An admission from between them ended early at the merge, since nothing could date it. A fix had its giver move any admission of an unknown era by the whole jump, unless a time server stamped it.
 
-**Cost.** With no time server, an admission from before the district's last blackout also grows by any time for which its giver is off, and is then sent again.
+**That was undone.** A tester of the fixes (a model) found that after any blackout, a reboot of the giver revived its ended admissions everywhere, and undid an `unadmit` of 0.5.0's. `test_its_givers_second_reboot_revives_no_admission` shows it.
 
-**Test.** `AnAdmissionWithNoWallClockOutlastsARestartAndAMerge`.
+**Open.** `AnAdmissionWithNoWallClockOutlastsARestartAndAMerge` is expected to fail.

@@ -86,10 +86,7 @@ std::optional<Record> redated_admission(const RecordSet& records, const Record& 
   Order order(admission);
   Duration move = jump.length;
   const std::optional<Duration> given_at = records.order_clock().reading_at(order.stamp());
-  // Nothing says whether it was given before the lost time or after, so its giver errs on the long side.
-  const bool undated = jump.with_stamp && !given_at && order.era != Stamp::kTrue && order.stamped() &&
-                       order.giver == records.own_giver();
-  if (!admission.own && !undated) {
+  if (!admission.own) {
     // Its stamp shows how much of its length is left, by whichever clock its end was chosen.
     const Duration age = records.stamp().time - given_at.value_or(order.stamp().time);
     if (!jump.with_stamp || !order.stamped() || order.until == 0 || age < 0s) return std::nullopt;

@@ -385,15 +385,6 @@ TEST(SavedOrders, APowerCutThatIsItselfTheSplitLosesNoAdmission) {
   EXPECT_EQ(restarted.set.expiring(), kVisitors);
 }
 
-TEST(SavedOrders, AnAdmissionWithNoWallClockOutlastsARestartAndAMerge) {
-  LoneSet portal;
-  admit(portal.set, visitor(1), 1h);
-  LoneSet restarted;
-  const records::ExpiringFile loaded(restarted.set, records::ExpiringFile(portal.set, {}).whole());
-  restarted.set.hear_clock(2h, {.time = 2h});
-  EXPECT_TRUE(admitted(restarted));
-}
-
 TEST(SavedOrders, WhatARevocationPutsBackHasMovedWithTheClock) {
   LoneSet desk(uint64_t{1} << 40);
   LoneSet thief(uint64_t{5} << 40);

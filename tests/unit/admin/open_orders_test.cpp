@@ -11,6 +11,15 @@ namespace {
 
 bool admitted(const LoneSet& router) { return admitted_until(router.set, visitor(1)) > router.context.now; }
 
+TEST(OrdersExpectedToFail, AnAdmissionWithNoWallClockOutlastsARestartAndAMerge) {
+  LoneSet portal;
+  admit(portal.set, visitor(1), 1h);
+  LoneSet restarted;
+  const records::ExpiringFile loaded(restarted.set, records::ExpiringFile(portal.set, {}).whole());
+  restarted.set.hear_clock(2h, {.time = 2h});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(admitted(restarted)), "admitted");
+}
+
 TEST(OrdersExpectedToFail, NoOldDiskRevivesABanWhoseLiftingIsForgotten) {
   LoneSet desk;
   LoneSet spare(3);
