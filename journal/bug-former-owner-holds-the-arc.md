@@ -10,7 +10,7 @@
 
 Each holds on 40 seeds. So does `lone-router-meets-a-split-district`, which failed on 15 of 20: a stale route made the former owner count as having been in reach. A route that lasts under 2 s no longer does.
 
-A DISCOVER in the last 2 s of a firm lease got a tentative one in a small fragment. Now only the last 0.4 s does, which a router cannot tell from the moment after the end (`discover-just-before-a-firm-lease-ends`).
+A DISCOVER in the last 2 s of a firm lease got a tentative one in a small fragment. [It no longer does](bug-firm-just-after-its-end.md#the-opposite-fault) (`discover-just-before-a-firm-lease-ends`).
 
 **Why this does not bring [two stand-ins](bug-two-stand-ins-for-one-arc.md) back.** There, routers that had been in reach seemed absent behind slow links. Here the other router has never been in reach in this run, and only the arc's owner draws.
 

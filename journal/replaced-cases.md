@@ -419,3 +419,7 @@ Judged by a second reader (a model), who wrote none of them. This covers the row
 | A DISCOVER in a firm lease's last 0.4 s gets a tentative one. | **No limit.** The audit allows a firm answer for 5 s after the end, so a firm one suits both. |
 
 Every test that the known issues name exists.
+
+## A DISCOVER just after a firm lease
+
+`discover-just-after-a-firm-lease` asks 0.3 s after its claim's end, and no longer inside the margin. [The old one](bug-firm-just-after-its-end.md#the-opposite-fault) demanded an answer that is wrong if the ACK was late.

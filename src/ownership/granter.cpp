@@ -29,8 +29,6 @@ constexpr Duration kWishPatience = 4s;
 constexpr Duration kWorthAFirmLease = 500ms;
 // Some phones gather offers for a second before they take one up.
 constexpr Duration kTimeToAccept = 2s;
-// Of a lease. Its phone counts from a little before the claim was made, and travel rounds that up.
-constexpr Duration kLastMoment = 400ms;
 
 Seconds length(const Environment& env, bool firm) {
   return firm ? env.settings().lease : env.settings().tentative_lease();
@@ -70,16 +68,9 @@ bool declined_by(const Environment& env, Mac phone, Ipv4 address) {
   });
 }
 
-// A claim outlasts its lease a little, and a phone that starts from DISCOVER in that time is a new one.
-bool renews_firm(const Environment& env, const LeaseRequest& request, const Standing& standing) {
-  if (!standing.own || !standing.own->firm() || env.ran_out(*standing.own)) return false;
-  if (!request.has_no_lease()) return true;
-  // The tentative claim that this very request has made does not count.
-  Time lapses = Time::min();
-  for (const Claim& record : env.claims_at(standing.own->address)) {
-    if (record.phone == request.phone && record.firm()) lapses = std::max(lapses, record.lapses());
-  }
-  return lapses > env.now() + table::kMargin + kLastMoment;
+// Even in its claim's margin, since the phone counts from an ACK that may have been late.
+bool renews_firm(const Environment& env, const Standing& standing) {
+  return standing.own && standing.own->firm() && !env.ran_out(*standing.own);
 }
 
 // A claim that may have ended, unknown to this router or to the disk that recalled it, is not continued.
@@ -279,7 +270,7 @@ void Granter::advance(Environment& env, Exchange& exchange) {
     return refuse(env, exchange, standing);
   if (!standing.own && !may_claim_another(env, request.phone)) return abandon(env, request.phone);
 
-  const bool firm = renews_firm(env, request, standing);
+  const bool firm = renews_firm(env, standing);
   if (!firm) exchange.confirmation.ask(env, request.phone, exchange.ticket);
   if (!exchange.borrower.loan() && needs_loan(env, exchange, standing)) return borrow(env, exchange, address);
   if (!firm && !exchange.confirmation.fresh(env, request.phone, exchange.ticket)) return;
@@ -366,7 +357,7 @@ void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const St
   // A phone that names an address which no owner backs starts tentatively, in case another has it nearby.
   const bool on_trust = record.generation == 0 && !exchange.borrower.drawn() &&
                         (!standing.own || exchange.borrower.refused(address));
-  const bool firm = renews_firm(env, request, standing) ||
+  const bool firm = renews_firm(env, standing) ||
                     (exchange.confirmation.by_ten(env) && !env.merging() && !on_trust && !unproven);
   record.state = firm ? Claim::State::firm : Claim::State::tentative;
   if (env.keeps(Safeguard::dated_grant)) record.length = length(env, firm);
@@ -397,7 +388,7 @@ void Granter::on_witnessed(Environment& env, const Claim& record, Ticket ticket,
   const Seconds lease = length(env, record.firm());
   // A lease that is a little short is better than a second wait for slow disks.
   const bool covered = lease_of(env, record) >= lease - lease / 8;
-  const bool stands = standing.wins() && (record.firm() || !renews_firm(env, exchange->request, standing)) &&
+  const bool stands = standing.wins() && (record.firm() || !renews_firm(env, standing)) &&
                       std::ranges::any_of(records, [&](const Claim& known) {
                         return known.same_claim(record) && known.live(env.now());
                       });

@@ -52,7 +52,7 @@ BREAKS = [
           "Claim cut = share_life(record); if (BROKEN && log.origin > 8) cut.until -= 10min;"
           " const Logged fresh{.claim = cut,"),
     Break("refuse_a_reconnection", "address_kept", "was refused", "restart-kept-disk", "ownership/granter.cpp",
-          "const bool firm = renews_firm(env, request, standing);",
+          "const bool firm = renews_firm(env, standing);",
           "if (BROKEN && standing.own && !request.has_no_lease()) return env.nak(request.phone); OLD"),
     Break("borrow_from_nobody", "small_fragment", "in vain", "crowds-borrow-addresses.sim",
           "ownership/borrower.cpp", "std::vector<RouterId> others = env.nearest_first();",
