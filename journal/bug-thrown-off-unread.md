@@ -31,4 +31,5 @@ In a merge on a busy machine, a phone was thrown off 0.26 s after its return, wh
 The likely cause is the audit's stand-in for hostapd. It read one command in each turn of the phones' loop, and turns then took about 0.1 s, so a command behind three others waited.
 It now reads all that wait. No limit changed. The record does not have the time at which the command was sent, so that cause is not proved.
 
-A second reader (a model) found another way, by reading, which is open. A command that waits for room in hostapd's socket is withdrawn only by hostapd's report of a connection, and a listed phone's return brings none.
+A second reader (a model) found another way, by reading, and no run has shown it. A command that waited for room in hostapd's socket was withdrawn only by hostapd's report of a connection, and a listed phone's return brings none.
+Now any fresh frame from the phone withdraws the clearing of its entry (`TheClearingOfItsEntryIsWithdrawnWhenItIsHeardAgain`). A loser's eviction stands, since a loser keeps sending.

@@ -154,6 +154,8 @@ class Host {
   // One whole Ethernet frame.
   virtual void send_access(Bytes frame) = 0;
   virtual void deauthenticate(Mac phone) = 0;
+  // Withdraws that, if the access point has had no room for it yet.
+  virtual void spare(Mac /*phone*/) {}
   // The router has been given all that phones and access points said before this. It is kNever if nothing
   // waits to be read.
   virtual Time phones_heard_until() const { return kNever; }

@@ -33,6 +33,7 @@ class Daemon final : Host, os::Interfaces::Listener {
   void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) override;
   void send_access(Bytes frame) override;
   void deauthenticate(Mac phone) override;
+  void spare(Mac phone) override { access_points_.spare(phone); }
   Time phones_heard_until() const override {
     return std::min(access_ ? access_->socket().read_until() : kNever, access_points_.read_until());
   }

@@ -124,6 +124,10 @@ void AccessPoints::deauthenticate(Mac phone) {
   for (Hostapd& socket : sockets_) socket.deauthenticate(phone);
 }
 
+void AccessPoints::spare(Mac phone) {
+  for (Hostapd& socket : sockets_) socket.spare(phone);
+}
+
 Time AccessPoints::read_until() const {
   Time until = kNever;
   for (const Hostapd& socket : sockets_) until = std::min(until, socket.read_until());
@@ -147,10 +151,8 @@ void AccessPoints::list_again() {
 // A radio goes on listing a phone that has changed band, and reports nothing if it comes back. So a station
 // has left only when no radio lists it.
 void AccessPoints::on_station(const Hostapd& from, Time arrived, Mac phone, StationEvent event) {
-  if (event == StationEvent::connected) {
-    // It was meant for the last association. The handler judges this one.
-    for (Hostapd& socket : sockets_) socket.spare(phone);
-  }
+  // A deauthentication was meant for the last association. The handler judges this one.
+  if (event == StationEvent::connected) spare(phone);
   const auto known = stations_.find(phone);
   if (event != StationEvent::disconnected) {
     if (known != stations_.end() || stations_.size() < kMaxStations) {

@@ -38,6 +38,7 @@ class AccessPoints final : Hostapd::Listener {
   void find_neighbours_with(std::function<Radios(const Radios& own)> next) { next_radios_ = std::move(next); }
   Time poll(Time now);
   void deauthenticate(Mac phone);
+  void spare(Mac phone);
   // As DatagramSocket's, for all the sockets.
   Time read_until() const;
   // Tells the handler of every station again, as listed.

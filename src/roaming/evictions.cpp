@@ -1,5 +1,7 @@
 #include "roaming/evictions.hpp"
 
+#include <utility>
+
 #include "roaming/silence.hpp"
 
 namespace tidemesh::roaming {
@@ -30,6 +32,7 @@ void Evictions::evict(Time heard) {
   if (context_.now < spared_until_) return;
   if (context_.now < silent_at(context_, std::max(asked_ + kLongestSilence, evicted_ + gap_))) return;
   evicted_ = context_.now;
+  recalling_ = false;
   gap_ = std::clamp(2 * gap_, kTimeToReturn, kLongestGap);
   context_.count("deauthentications");
   context_.host.deauthenticate(phone_);
@@ -49,8 +52,13 @@ void Evictions::on_back_with_lease() {
 void Evictions::recall() {
   if (context_.now > recall_due() + recall_gap_ + kLongestSilence) recall_gap_ = {};
   recalled_ = context_.now;
+  recalling_ = true;
   context_.count("stations_cleared");
   context_.host.deauthenticate(phone_);
+}
+
+void Evictions::on_here() {
+  if (std::exchange(recalling_, false)) context_.host.spare(phone_);
 }
 
 void Evictions::on_associated(Time arrived) {

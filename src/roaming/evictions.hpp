@@ -30,6 +30,8 @@ class Evictions {
   // sleeping clones, and not for a phone that keeps leaving.
   Time recall_due() const { return recalled_ + recall_gap_; }
   void recall();
+  // It has shown that it is here, which answers a recall that has not yet gone out.
+  void on_here();
   void on_associated(Time arrived);
 
  private:
@@ -41,6 +43,7 @@ class Evictions {
   Time spared_until_ = Time::min();
   Time associated_ = Time::min();
   uint8_t gaps_waived_ = 0;
+  bool recalling_ = false;
   Time recalled_ = Time::min();
   Duration recall_gap_{};
 };

@@ -122,6 +122,7 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
     return review_by(station, context_.now);
   }
   where.state = State::here;
+  station.evictions.on_here();
   // A second frame from a stray address must not call off the probe that the first began.
   const bool settles = address && (station.has_route(*address) || station.routed.empty());
   if (settles || how == Sighting::answer) Probes::end(station);

@@ -39,6 +39,20 @@ TEST_F(OnePhone, AListingJustAfterADisconnectionKeepsASleepersRoute) {
   EXPECT_FALSE(run_until(30s, [&] { return !hosts(0, guest); }));
 }
 
+// The access point has had no room for the command, so it still lists the phone and reports no return.
+TEST_F(OnePhone, TheClearingOfItsEntryIsWithdrawnWhenItIsHeardAgain) {
+  obeys_deauthentications = false;
+  run(5s);
+  roam(guest, 1);
+  run(3s);
+  ASSERT_EQ(guest.deauthentications, 1);
+  ASSERT_TRUE(posts[0].spared.empty());
+  guest.at = 0;
+  greet(guest);
+  greet(guest);
+  EXPECT_EQ(posts[0].spared, std::vector{guest.mac});
+}
+
 TEST_F(OnePhone, ARouterThatItLeftTakesNoRouteInASplit) {
   run(12s);
   roam(guest, 2);

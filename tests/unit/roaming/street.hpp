@@ -59,6 +59,7 @@ class Street : public testing::Test {
       if (station.at == index_)
         street_.later(kReconnection, [this, &station] { street_.roam(station, index_); });
     }
+    void spare(Mac mac) override { spared.push_back(mac); }
     void save(Bytes bytes, bool replace) override {
       if (replace) disk.clear();
       disk.insert(disk.end(), bytes.begin(), bytes.end());
@@ -105,6 +106,7 @@ class Street : public testing::Test {
     std::map<Ipv4, Mac> delivered;
     std::set<Ipv4> forwarded;
     int deliveries = 0;
+    std::vector<Mac> spared;
 
    private:
     Street& street_;
