@@ -232,7 +232,7 @@ def audit(stage: Stage) -> None:
 
 
 def timing(stage: Stage) -> None:
-    """only if named: `procs` and then `audit` with the machine to themselves, where a void run fails"""
+    """only if named: `procs` and then `audit`, where a void run fails"""
     procs(stage)
     audit(stage)
     stage.failures |= {name: f"VOID: {reason}" for name, reason in stage.void.items()}
@@ -278,12 +278,10 @@ Work = Callable[[Stage], None]
 BUSY: dict[Work, float] = {sanitized: 1 / 2, mips: 3 / 8, arm64: 3 / 8, fuzz: 1 / 8,
                            unit: 1 / 4, quick: 1, radio: 1 / 4, tools: 1 / 8}
 OWN_BUILD: list[Work] = [sanitized, mips, arm64, fuzz]
-# These can tell when they lack a core, so on a large machine they run beside the busy stages. They cannot tell
-# when `system` holds up a router's start for seconds, by making and removing namespaces, so that comes after.
-LABS: list[Work] = [procs, audit]
-ALONE: list[Work] = [timing, boot, openwrt]
-STAGES: list[Work] = [*BUSY, *LABS, system, *ALONE, lint]
-ONLY_IF_NAMED: list[Work] = [quick, arm64, *ALONE, lint]
+# These run in real time. Beside other work their phones stand still, and their records have the wrong times.
+ALONE: list[Work] = [procs, audit, timing, boot, openwrt]
+STAGES: list[Work] = [*BUSY, system, *ALONE, lint]
+ONLY_IF_NAMED: list[Work] = [quick, arm64, timing, boot, openwrt, lint]
 
 
 def run(work: Work, werror: bool, jobs: int) -> Stage:
@@ -308,7 +306,6 @@ def run(work: Work, werror: bool, jobs: int) -> Stage:
 def run_all(chosen: list[Work], werror: bool) -> list[Stage]:
     """If build/ fails to build, the stages that use it are left out."""
     busy = [work for work in BUSY if work in chosen]
-    beside_busy = LABS if CORES >= 16 else []
     lanes = max(CORES // 4, 1)
     # Together they ask for more cores than there are, since a stage often waits on one long test.
     fair = min(2 * CORES // max(min(lanes, len(busy)), 1), CORES)
@@ -318,14 +315,12 @@ def run_all(chosen: list[Work], werror: bool) -> list[Stage]:
             return None
         return run(work, werror, max(int(CORES * BUSY.get(work, 1)), fair))
 
-    with ThreadPoolExecutor(1 + len(LABS)) as beside, ThreadPoolExecutor(lanes) as pool:
+    with ThreadPoolExecutor(1) as beside, ThreadPoolExecutor(lanes) as pool:
         built = pool.submit(run, build, werror, CORES)
         linting = [beside.submit(run_after_build, lint)] if lint in chosen else []
         early = [pool.submit(run_after_build, work) for work in busy + [last_release] * (system in chosen)]
-        early += [beside.submit(run_after_build, work) for work in beside_busy if work in chosen]
         stages = [built.result(), *(future.result() for future in early)]
-        stages += [run_after_build(work) for work in [*LABS, system]
-                   if work in chosen and work not in beside_busy]
+        stages += [run_after_build(system)] if system in chosen else []
         stages += [future.result() for future in linting]
     stages += [run_after_build(work) for work in ALONE if work in chosen]
     return [stage for stage in stages if stage]
