@@ -140,6 +140,7 @@ found later. Those that are still open are among the [known issues](../README.md
 - [An idle phone with no prefix gets a second lease across a split](bug-asked-phone-gets-a-second-lease.md)
 - [A phone that was asked for its prefix could not reach the router's resolver](bug-asked-phone-loses-the-resolver.md)
 - [The audit's short run was void on a busy machine](bug-audit-starves-its-phones.md)
+- [The audit failed in CI, for two reasons](bug-audit-beside-busy-stages.md)
 - [The audit took an advertised route for a lease](bug-audit-takes-a-route-for-a-lease.md)
 - [After going back to 0.3.0 and forward again, an old backup brought a lifted ban back](bug-backup-after-going-back.md)
 - [A backup from an earlier hold replaced or ended the present one](bug-backup-of-an-earlier-hold.md)

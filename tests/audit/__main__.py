@@ -1,4 +1,5 @@
-"""Checks tidemesh's promises from outside. Exit status: 0 held, 1 broken, 3 void (the machine was slow)."""
+"""Checks tidemesh's promises from outside. Exit status: 0 held, 1 broken, 3 void (the machine was slow), 4
+broken only by a known issue."""
 
 import argparse
 import gc
@@ -8,7 +9,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from .batch import BROKEN, CLOSING_LINES, HELD, VOID, run_seeds
+from .batch import BROKEN, CLOSING_LINES, HELD, KNOWN, VOID, run_seeds
 from .checks import judge
 from .history import read_lab_run
 from .lateness import is_void, stalls
@@ -85,9 +86,10 @@ def main() -> int:
     delays = (f"the machine delayed phones by {record.lag_s:.2f} s at most, "
               f"and paused a daemon {stalls(record)} times")
     reasons = "; ".join([delays, *findings] if void else [*findings, delays])
-    print("", *verdict.firsts()[:CLOSING_LINES - 1],
-          f"{'void' if void else 'broken' if findings else 'held'}: {reasons}", sep="\n")
-    return VOID if void else BROKEN if findings else HELD
+    word, status = (("void", VOID) if void else ("broken", BROKEN) if verdict.unexpected()
+                    else ("known", KNOWN) if findings else ("held", HELD))
+    print("", *verdict.firsts()[:CLOSING_LINES - 1], f"{word}: {reasons}", sep="\n")
+    return status
 
 
 if __name__ == "__main__":

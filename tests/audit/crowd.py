@@ -50,8 +50,8 @@ class Crowd:
                                       else Calls(self.air, network, list(district.upstreams.values())))
         for router, radio in enumerate(district.radios):
             self.loop.watch(radio.descriptor, functools.partial(self._deliver, router))
-            self.loop.watch(radio.control.fileno(),
-                            functools.partial(radio.serve, functools.partial(self._deauthenticate, router)))
+            radio.deauthenticate = functools.partial(self._deauthenticate, router)
+            self.loop.watch(radio.control.fileno(), radio.serve)
         for router, upstream in district.upstreams.items():
             self.loop.watch(upstream.device.descriptor, functools.partial(self._send_out, router))
         self._watch(district)

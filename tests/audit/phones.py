@@ -87,6 +87,8 @@ class Phone:
         self.air.loop.after(late, lambda: self.air.radios[old].set_listed(self.number, self.router == old))
 
     def _associate(self, router: int) -> None:
+        # A real hostapd would have obeyed what was sent before the phone came.
+        self.air.radios[router].serve()
         self.router, self.arrived = router, self.air.loop.now()
         self._moves += 1
         self._note("associated")

@@ -21,6 +21,7 @@ class Radio(Device):
         router.settings.update(access="wlan0", hostapd=[router.folder / "hostapd"])
         self._listed: dict[int, float] = {}  # since when
         self._listener = ""
+        self.deauthenticate: Callable[[int], None] = lambda phone: None
 
     def _say(self, text: str, to: str) -> None:
         with contextlib.suppress(OSError):  # as with hostapd, a dead or slow listener loses it
@@ -37,13 +38,13 @@ class Radio(Device):
         seconds = int(time.monotonic() - self._listed[phone])
         return f"{mac_of(phone).hex(':')}\nflags=[AUTHORIZED]\nconnected_time={seconds}\n"
 
-    def serve(self, deauthenticate: Callable[[int], None]) -> None:
+    def serve(self) -> None:
         """All that waits, since a turn of the phones' loop can take 0.1 s."""
         with contextlib.suppress(BlockingIOError):
             while True:
-                self._answer(deauthenticate)
+                self._answer()
 
-    def _answer(self, deauthenticate: Callable[[int], None]) -> None:
+    def _answer(self) -> None:
         request, asker = self.control.recvfrom(256)
         command, *words = request.decode().split()
         phone = phone_of(octets(words[0])) if words and command != "SET" else -1
@@ -55,5 +56,5 @@ class Radio(Device):
         if command == "ATTACH":
             self._listener = asker
         elif command == "DEAUTHENTICATE":
-            deauthenticate(phone)
+            self.deauthenticate(phone)
             self.set_listed(phone, False)

@@ -61,6 +61,15 @@ def correct() -> Record:
     return record
 
 
+def walk_in_after_a_release(record: Record) -> None:
+    """The cut lasts. Phone 3 walks across it, and is thrown off for the lease that phone 2 has released."""
+    record.faults.pop()
+    record.tables = []
+    record.sights[-2:] = [Sight(43, 2, "released", 5, C), Sight(60, 3, "associated", 5, C, bound=True),
+                          Sight(61, 3, "deauth", 5, C), Sight(61, 3, "left", 5, C)]
+    record.sights.sort(key=lambda sight: sight.t)
+
+
 def advert(t: float, address: str, valid_s: int) -> Advert:
     return Advert(t, 1, 3, address, valid_s, valid_s * 3 // 4, ADVERT_FORM)
 

@@ -11,7 +11,7 @@ from .checks.access import GATEWAY_MAC
 from .record import INTERNET, Arp, Call, Fault, Flow, Lease, Loop, Probe, Record, Relaunch, Sight
 from .samples import A, B, C, D, FIRM, TENTATIVE, Doctor
 from .samples import ack, advert, correct, firm_row, flow, harbour, nak, probe, promenade, said, seen
-from .samples import workshop
+from .samples import walk_in_after_a_release, workshop
 
 
 def split_in_half(record: Record) -> None:
@@ -51,6 +51,7 @@ DOCTORS: dict[str, Doctor] = {
     "address_kept.holder": said(65, 7, firm_row(65, A, 4, 60, 7)),
     "address_kept.not_refused": seen(nak(65, 0, 1, A)),
     "address_kept.packets": lambda record: record.probes.append(Probe(65, 1, 0, 11, -1, taker=4, taken_at=7)),
+    "address_kept.release_bars_none": walk_in_after_a_release,
     "address_kept.renewed": lapse,
     "conflict_settled.firm_wins": seen(nak(53, 2, 5, C), without=71),
     "conflict_settled.location": said(65, 7, firm_row(65, A, 0, 12, 2)),

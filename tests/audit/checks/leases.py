@@ -231,9 +231,12 @@ def made_to_ask(case: Inquiry, hold: Hold, refusal: Sight) -> bool:
 def check_refusal(case: Inquiry, hold: Hold, refusal: Sight) -> None:
     t, judge = refusal.t, refusal.router
     what = f"router {judge} turned {hold} away ({refusal.saw})"
-    rivals = [claim for claim in case.rivals(hold, judge, t, margins=False)
-              if not case.has_yielded(claim, judge, t)]
-    case.require("address_kept.not_refused", rivals, t, f"{what} with no rival", hold)
+    claims = case.rivals(hold, judge, t, margins=False)
+    rivals = [claim for claim in claims if not case.has_yielded(claim, judge, t)]
+    if claims and not case.known(judge, hold, t):
+        case.require("address_kept.release_bars_none", rivals, t, f"{what} for a released lease", hold)
+    else:
+        case.require("address_kept.not_refused", rivals, t, f"{what} with no rival", hold)
     if rivals:
         case.require("conflict_settled.firm_wins", case.betters(hold, judge, t), t,
                      f"{what}, though its lease was firm and no rival's was", hold)

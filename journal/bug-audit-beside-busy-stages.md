@@ -1,0 +1,34 @@
+# The audit failed in CI, for two reasons
+
+**Found by** CI, which refused a submission for it. The failed run had left its record.
+
+**How it showed.** The short routed run broke over a hundred times, in eleven checks. Three phones were turned away, and 20 leases ran out at healthy routers.
+
+## Its phones stood still
+
+**Cause.** The phones' thread was held up for 18.8 s, and for 5 s just before. It shared the machine with three builds, the linter, emulated machines and the real-time threads of `procs`.
+A mending of seven links, which takes a second, took 18 s. So phones asked for no renewal until their leases were over, answered no probe, and dated ACKs by when they read them.
+A void run excuses only deadlines, so the rest failed it. Stopping the recorder for 5 s on an otherwise sound run gives the same kinds of finding.
+[The same fault](bug-audit-starves-its-phones.md) had been mended by giving the audit the machine. A later change put it beside the busy stages again, to shorten `./test`.
+
+**Fix.** `procs` and `audit` run after all else. No limit, seed or workload changed, and a void run excuses no more than it did. Fewer runs are void, so more deadlines are judged: that run of CI had 19 void ones in `procs`.
+The stand-in for hostapd also obeys the commands that wait before it lets a phone associate, since the real one does not wait for the phones' thread.
+
+| Option | Why it lost |
+|---|---|
+| Excuse whatever breaks after the recorder has stood still | A void run once showed a real double grant. |
+| Give the phones real-time priority | The audit's commands also waited, for the kernel's locks. |
+
+**Cost.** `./test` takes about nine minutes longer.
+
+## It met a known issue
+
+**Cause.** Two of the three refusals were no fault of the recorder's. In each, [a released lease barred a phone](bug-released-lease-wins.md) that had walked across the split.
+The check had been made strict about released leases while that bug was open, and the first runs afterwards happened not to meet it. One of the next three runs did.
+
+**What was done.** The bug is still open. That case has a check of its own, `address_kept.release_bars_none`: every rival is released, and the router need not know the phone's lease.
+If nothing else breaks, the audit ends with status 4 and the test counts as an expected failure. A refusal with no rival, or of a lease that the router must know, fails as before.
+
+**Tests.** `test_a_known_issue_is_an_expected_failure_and_hides_no_other`, and the check's doctored record.
+
+**Guessed wrongly.** All three refusals were first put down to the late recorder. The first came before it was late.
