@@ -201,3 +201,15 @@ A model ran those of seeds 1 to 600 of `--delays` on 0.5.0's simulator. Only the
 
 The new check at once found a rest of the second bug. Two routers with empty disks had heard each other's, and waited only for the district to join up. When a slow link brought its routes, the far one was ready before any lease came.
 A router that is still waiting now looks again whenever its reach changes (`two-new-routers-behind-a-late-link`). The first guess, that its neighbour had to take back its word, changed nothing.
+
+## Seeds of 0.5.1
+
+A model traced these.
+
+| Seed | What happens | Verdict |
+|---|---|---|
+| 7001481 | A lapsed lease is named, and is tentative among ten. | Known: `former-owner-that-knew-its-heir`. A stranger makes its owner new again, and that then takes an absent router which knew it for a former owner. |
+| 7004584 | A call moves. Its router, which is its border too, has lost its daemon. The other border reboots, and the phone walks to a paused router. | Known: `quiet-call-outlasts-its-router-and-every-borders-daemon`. It holds with `--steady-calls`, without the pause, and without the reboot. |
+| `--conflicts` 7100522 | A phone has no IPv6 for 2 s at a cut-off router. | Known: `phone-on-credit-with-an-old-prefix`. That router knows only its earlier lease, whose prefix runs out before the next renewal. It holds without that lease. |
+| `--delays` 7101278 | A lease ran out at a router that was 40 times slower, with 400 phones on leases of 10 s. | It holds now, as does the scenario that this seed drew then, on 13 seeds. Which change mended it was not traced. |
+| 9000854, 9000961, 9001414 | A router "is ready without" a lease. | The lab's fault. A daemon became ready as it was exiting, with its table, and the check took that for the next daemon's word. It now skips the second in which either may speak, and no daemon is ready so soon (`found-daemon-is-ready-as-it-exits`). |

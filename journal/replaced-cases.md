@@ -423,3 +423,7 @@ Every test that the known issues name exists.
 ## A DISCOVER just after a firm lease
 
 `discover-just-after-a-firm-lease` asks 0.3 s after its claim's end, and no longer inside the margin. [The old one](bug-firm-just-after-its-end.md#the-opposite-fault) demanded an answer that is wrong if the ACK was late.
+
+## A daemon that is ready as it exits
+
+`lease_known` no longer takes a `ready` in the first second after a clean restart for the new daemon's. [It was the old one's](explorer.md#seeds-of-051), and hid the new one's from the check.

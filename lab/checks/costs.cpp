@@ -42,7 +42,7 @@ Grid<bool> catching_up(const Inquiry& inquiry, size_t seconds) {
       if (spell.begin < 0s) continue;
       // A router goes on fetching renewals and locations after it says that it is ready, so its allowance
       // counts.
-      const Duration ready = inquiry.said.ready(router, spell.begin, spell.end);
+      const Duration ready = inquiry.said.ready(router, spell);
       mark(router, spell.begin, std::max(spell.settled, ready == kLost ? spell.settled : ready));
     }
   }

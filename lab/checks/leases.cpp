@@ -139,8 +139,8 @@ void check_ready(Inquiry& inquiry, const Hold& hold, const Uptake& uptake, std::
     for (const RouterIndex router : start->routers) {
       const Spell* spell = timeline.spell_at(router, start->t);
       if (spell == nullptr || spell->booted != start->t) continue;
-      const Duration ready = inquiry.said.ready(router, spell->begin, std::min(spell->end, until));
-      if (ready == kLost || uptake.at(router, ready) <= ready) continue;
+      const Duration ready = inquiry.said.ready(router, *spell);
+      if (ready == kLost || ready > until || uptake.at(router, ready) <= ready) continue;
       const auto in_reach = [&](const Duty& duty) {
         return duty.due < start->t && duty.until > ready && uptake.at(duty.router, start->t) < start->t &&
                timeline.together(duty.router, router, start->t, ready);

@@ -123,7 +123,7 @@ void measure_merges(Inquiry& inquiry) {
     for (const Spell& spell : inquiry.timeline.spells(router)) {
       if (spell.begin < 0s || spell.begin != spell.booted) continue;
       inquiry.saw("starts");
-      const Duration ready = inquiry.said.ready(router, spell.begin, spell.end);
+      const Duration ready = inquiry.said.ready(router, spell);
       const bool had_time = spell.settled < std::min(spell.end, inquiry.end);
       if (inquiry.said.given() && (ready != kLost || had_time)) {
         inquiry.verdict.catch_up.add(ready == kLost ? kLost : ready - spell.begin);

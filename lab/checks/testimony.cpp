@@ -58,9 +58,10 @@ Testimony::Events Testimony::about(Ipv4 address, RouterIndex router) const {
   return equal_span(about(address), router, &TableEvent::router);
 }
 
-Duration Testimony::ready(RouterIndex router, Duration from, Duration to) const {
+Duration Testimony::ready(RouterIndex router, const Spell& spell) const {
+  const Duration from = std::max(spell.begin, spell.latest);
   for (const Notice* notice : notices_[router]) {
-    if (notice->kind == EventKind::ready && from <= notice->t && notice->t <= to) return notice->t;
+    if (notice->kind == EventKind::ready && from <= notice->t && notice->t <= spell.end) return notice->t;
   }
   return kLost;
 }

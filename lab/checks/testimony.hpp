@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <span>
 
+#include "checks/timeline.hpp"
 #include "world/record.hpp"
 
 namespace tidemesh::lab {
@@ -36,8 +37,8 @@ class Testimony {
   }
 
   std::span<const Notice* const> notices(RouterIndex router) const { return notices_[router]; }
-  // The router's first `ready` in that time, or kLost.
-  Duration ready(RouterIndex router, Duration from, Duration to) const;
+  // The router's first `ready` in that spell, or kLost. That of a daemon which is still exiting is none.
+  Duration ready(RouterIndex router, const Spell& spell) const;
 
   // Null if the router was not running at the end.
   const TableDump* table(RouterIndex router) const { return tables_[router]; }
