@@ -32,3 +32,17 @@ A landmark is written again when the clock is set. A vote among routers lost by 
 With a wrong clock, a firm lease can still lose a conflict that it would have won. The tester of this fix (a model) did that with one bystander's clock, so now only the clock of the address's own router counts.
 
 **Tests.** `OneClock.*`.
+
+One wrong clock among right ones could be seen, but no message carries a wall clock. `ThatIsWrongAmongRightOnesCostsNoFirmLeaseItsAddress` is expected to fail, and holds with that clock right.
+
+## Then no clock counted after a whole blackout
+
+**Found by** the record's tester (a model), on 13 real daemons whose clocks were all right. A lease that had run out in the dark renumbered its running rival.
+
+**Cause.** The fix above took the address's location for its phones' router. But the dead lease's phone was away, and the rival was barred from its first frame, so there was no location.
+
+**Fix.** A router also asks its clock just before it judges a phone that is there, or a request of that phone.
+
+**Cost.** One more lookup of a phone's claims each time. A wrong clock at the rival's router counts again after a whole blackout.
+
+**Tests.** `RightClocks.*`, which both fail without the fix.

@@ -36,13 +36,13 @@ bool Forfeits::replaced(const Claim& lease) const {
   return start.given.value_or(lease.address) != lease.address && lease.granted() < start.began;
 }
 
-std::optional<Mac> Forfeits::forfeited_by(Ipv4 address) const {
+std::optional<Mac> Forfeits::forfeited_by(Ipv4 address, bool loser_is_here) const {
   const table::ClaimList records = env_.claims_at(address);
   const auto winner = records.size() > 1 ? table::winner(records, context_.now) : std::nullopt;
   if (!winner) return std::nullopt;
   // Among a thousand routers some clock is always wrong, so only that of the phones' own router counts.
   const table::Location location = table_.location(address);
-  const bool hosted = location.known() && location.anchor == kSelf;
+  const bool hosted = loser_is_here || (location.known() && location.anchor == kSelf);
   bool contested = false;
   for (const Claim& record : records) {
     if (!record.live(context_.now) || record.yields()) continue;
@@ -53,6 +53,13 @@ std::optional<Mac> Forfeits::forfeited_by(Ipv4 address) const {
     }
   }
   return contested ? std::optional(winner->phone) : std::nullopt;
+}
+
+void Forfeits::review_rivals(Mac phone) {
+  for (const Claim& record : env_.claims_of(phone)) {
+    const auto rival = record.live(context_.now) ? forfeited_by(record.address, true) : std::nullopt;
+    if (rival && rival != phone) ownership::release(env_, *rival, record.address);
+  }
 }
 
 void Forfeits::review(Ipv4 address) {

@@ -22,6 +22,8 @@ class Forfeits {
   void on_request(const access::LeaseRequest& request);
   void on_ack(Mac phone, Ipv4 address);
   void review(Ipv4 address);
+  // At once, since the phone is here and about to be judged. If it is barred, no location says where it is.
+  void review_rivals(Mac phone);
 
  private:
   struct FreshStart {
@@ -30,7 +32,7 @@ class Forfeits {
   };
 
   bool replaced(const table::Claim& lease) const;
-  std::optional<Mac> forfeited_by(Ipv4 address) const;
+  std::optional<Mac> forfeited_by(Ipv4 address, bool loser_is_here = false) const;
 
   Context& context_;
   const table::Table& table_;

@@ -38,6 +38,7 @@ class Leasing final : ownership::Environment {
   void decline(Mac phone, Ipv4 address) {
     ownership_.granter.on_decline(*this, phone, address, context_.now - context_.arrived);
   }
+  void review_rivals(Mac phone) override { forfeits_.review_rivals(phone); }
 
   void on_caught_up();
   TableCopy::Found read_copy();

@@ -63,6 +63,8 @@ class Environment {
   virtual bool still_tentative(const access::LeaseRequest& request) const = 0;
   // By the wall clock, which may be wrong. So that frees no address.
   virtual bool ran_out(const Claim& /*record*/) const { return false; }
+  // Lets a lease that beats this phone's give way, if it seems to be over.
+  virtual void review_rivals(Mac /*phone*/) {}
   virtual bool quorum_in_reach() const = 0;
   // Its fragment has only just come to have ten routers, and the others' leases are still on their way.
   virtual bool merging() const = 0;

@@ -260,6 +260,7 @@ void Granter::advance(Environment& env, Exchange& exchange) {
   // The lease that is being saved for an earlier request will do for this one too.
   const auto earlier = [&](const auto& entry) { return entry.second.phone == request.phone; };
   if (request.takes_any() && std::ranges::any_of(unsaved_, earlier)) return;
+  env.review_rivals(request.phone);
   exchange.borrower.expire(env);
   const auto address = address_for(env, exchange);
   if (const auto& loan = exchange.borrower.loan(); loan && loan->address != address)

@@ -11,6 +11,7 @@ constexpr Duration kTimeToGiveUp = 2s;
 }  // namespace
 
 Time Entitlement::decide(Station& station, Addresses& entitled) {
+  if (readiness_.ready() && station.where.may_be_here()) before_judging(station.phone);
   const Time asked = give_up_unused(station);
   entitled = station.use.won();
   const auto address = station.address_in_use();

@@ -27,6 +27,8 @@ class Entitlement {
 
   // The phone has shown that it has left that lease for another.
   std::function<void(Mac phone, Ipv4 address)> on_unused;
+  // The phone may be here, and is about to be judged by the table.
+  std::function<void(Mac phone)> before_judging;
 
  private:
   Time give_up_unused(Station& station);

@@ -352,6 +352,76 @@ TEST_F(OneClock, ShortensNoRunningLeaseThoughTheWallClockJumps) {
   EXPECT_LT(lease(0, *gone).remaining, 49min);
 }
 
+using OneClockExpectedToFail = OneClock;
+
+TEST_F(OneClockExpectedToFail, ThatIsWrongAmongRightOnesCostsNoFirmLeaseItsAddress) {
+  for (size_t index = 1; index < 9; ++index) {
+    posts[index].clock = [this] {
+      return OutsideTime{now().time_since_epoch(), synchronised, boot, now().time_since_epoch()};
+    };
+  }
+  run(61s);
+  gone->awake = true;
+  meet_a_rival_after(2s);
+  roam(*gone, 9);
+  run(3s);
+  ASSERT_TRUE(lease(9, *gone).holder);
+  wall_error = 2h;
+  synchronised = true;
+  run(10s);
+  const bool kept = lease(9, *gone).holder;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept), "kept");
+}
+
+// A firm lease runs out in a blackout, and its rival's does not. No router hosts the address afterwards.
+struct RightClocks : Street {
+  RightClocks() : Street(12) {
+    configure = [](Settings& chosen) { chosen.lease = 2min; };
+    for (Post& post : posts) {
+      post.clock = [this] {
+        return OutsideTime{now().time_since_epoch(), true, boot, now().time_since_epoch()};
+      };
+    }
+    cut_power();
+    run(20s);
+    cut(9);
+    run(5s);
+    Phone& gone = join(1, address(100), 0);
+    ask_for_lease(gone);
+    run(1s);
+    EXPECT_EQ(gone.leased, 2min);
+    gone.awake = false;
+    run(100s);
+    rival = &join(2, gone.address, 11);
+    run(3s);
+    for (Post& post : posts) post.router.reset();
+    run(22s);
+    ++boot;
+    mend(9);
+    cut_power();
+  }
+
+  uint32_t boot = 1;
+  Phone* rival = nullptr;
+};
+
+TEST_F(RightClocks, LetNoDeadLeaseThrowItsRivalOff) {
+  roam(*rival, 11);
+  run(10s);
+  EXPECT_EQ(rival->deauthentications, 0);
+  EXPECT_TRUE(hosts(11, *rival));
+}
+
+TEST_F(RightClocks, LetNoDeadLeaseRenumberARivalThatAsksBeforeItsRouterIsReady) {
+  rival->acks = 0;
+  run(3s);
+  send(*rival, Dhcp{.type = DhcpType::discover, .from = rival->mac, .options = {{80, {}}}}.frame());
+  ASSERT_FALSE(posts[11].router->status().ready);
+  run(10s);
+  EXPECT_EQ(rival->acks, 1);
+  EXPECT_TRUE(hosts(11, *rival));
+}
+
 // A router that starts alone, with no clock, cannot tell how long it was off.
 using DeadLeaseExpectedToFail = DeadLease;
 
