@@ -31,7 +31,7 @@ An ACK beyond the split after that is a later record, which the release does not
 **Tests.** `both-phones-renumbered`, `both-renumbered-while-the-winner-sleeps`, `both-renumbered-after-the-winner-has-left`, and `thirty-winners-took-other-addresses`, in whose four draws 4 to 9 rivals were renumbered, and now none.
 `both-renumbered-after-a-restart` is expected to fail.
 
-A winner with only IPv6 never gives way, as the record's tester (a model) showed on real daemons. Its router cannot tell it from an idle dual-stack phone that still uses the first address.
+A winner with only IPv6 never gives way, as the record's tester (a model) showed on real daemons. Its router cannot tell it from an idle dual-stack phone that still uses the first address. `AWinnerWithOnlyIpv6ThatHasTakenAnotherPrefixLeavesItsRivalTheFirst` is expected to fail.
 
 At first any later lease counted. So a request that was repeated during a slow save made a phone forfeit the very lease that it got, as the tester of this fix (a model) showed. The router now notes which address it gave
 (`ARepeatedDiscoverDoesNotForfeitTheLeaseThatItGets`).

@@ -36,4 +36,13 @@ The wait of 1.5 s stays, for a file of 0.5.0. That release reads the longer file
 **Cost.** 45 kB of RAM and two bytes for each address of the pool, which is 0.5 MB for a /14, and twice that during a restart. Packets for a neighbour that died during the restart take the air for 10 s.
 A phone whose location is from over a second after the start does not follow an inherited trail, since it may have been elsewhere meanwhile.
 
-**Tests.** `test_a_restart_loses_nothing_when_a_neighbours_daemon_is_away`, for each pair of three routers, `restart-beside-an-absent-daemon`, and `ALinkKeepsItsNumberThroughARestart`. No test sends a detour through a restarting daemon.
+**Tests.** `test_a_restart_loses_nothing_when_a_neighbours_daemon_is_away`, for each pair of three routers, `restart-beside-an-absent-daemon`, and `ALinkKeepsItsNumberThroughARestart`.
+
+**Still open: a link that fails meanwhile.** In a simulated ring of six, a link was cut while the router opposite restarted. A call across it lost:
+
+| The restart began | Never | 4 or 2.5 s before | 1.5 s before | 0.8 s | 0.3 s | 0.05 s before, or just after |
+|---|---|---|---|---|---|---|
+| Lost, ms | 55 | 130 | 615 | 1,310 | 1,625 | 55 to 60 |
+
+By reading, a detour ends 300 ms after its link is down, and the new daemon offers no route until it has caught up. In the last column the old daemon was still running.
+`link-fails-while-the-way-round-restarts` is expected to fail, and does on 20 seeds of 20. No fix was tried.

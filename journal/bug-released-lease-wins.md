@@ -14,4 +14,14 @@ The address stays taken, so a RELEASE that is read late frees nothing. The phone
 **Cost.** Two records in the flood and in memory for each RELEASE. `leases` shows a released lease as tentative. A phone with 32 records leaves its lease as it is.
 
 **Open.** The record's tester (a model) showed that a released claim still bars a phone which walks in from across a split, with a lease that is unknown here (`AReleasedLeaseBarsNoPhoneFromAcrossASplit`).
-To serve it would let any station that names the address take it, though the RELEASE may have been read late. No fix was tried.
+To serve it would let any station that names the address take it, though the RELEASE may have been read late. These rules were reasoned through, and none was built:
+
+| Rule | Why not |
+|---|---|
+| A claim that yields bars no phone that names its address. | An old holder that comes back with a dead lease names it too. If the RELEASE was late, one fragment has then granted the address twice, which is worse than a renumbering. |
+| The same, but only if the kernel's time shows that the RELEASE came after the last renewal | That does rule out a stalled daemon. But a dual-stack phone goes on using its prefix after a RELEASE, and was told that it may. A forfeit makes the same record with no RELEASE at all, and 0.5.0's records have no field to tell them apart. |
+| Ask the phone that released it. | A sleeper is as silent as one that has gone. |
+
+Two histories give the walker's router the same table and frames. In one, the first phone released its lease and left, and the walker's lease runs beyond the cut: it should keep its address.
+In the other, the RELEASE was held up before its router's kernel had it, the first phone has a later ACK and sleeps, and the walker's lease ran out long ago: it must be refused. An INIT-REBOOT does not say how old its lease is.
+With stalls only in daemons, the second rule would separate them in a district without IPv6, so this stays a known issue.

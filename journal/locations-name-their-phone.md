@@ -47,7 +47,7 @@ The explorer's 12,000 seeds missed this, and the audit on real daemons met it in
 
 In the run that was traced, the firm phone's router had been on the rival's side all along, and had taken that location long before. It therefore had nothing to outbid, and never answered. Each router waited its 3 s in turn.
 Answering that case too would have left the next unanswered one just as bad. So the 3 s now count from when the rival's router comes in reach, which is nearly the same moment everywhere.
-The price is that a location which catch-up brings later than that is not held. No small test shows the fault.
+The price is that a location which catch-up brings later than that is not held. `ARivalGetsNoPacketsOfAFirmLeaseThatHasYetToCross` shows that with 60,000 leases, and is expected to fail. No small test shows the holds that added up.
 
 ## A rival that has left
 

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "store/log.hpp"
 #include "unit/roaming/street.hpp"
 
@@ -83,6 +85,34 @@ TEST_F(SlowReturnOfPower, TheFirstRouterDoesNotWaitForTheLast) {
     run(200ms);
   }
   EXPECT_TRUE(posts[0].router->status().ready);
+}
+
+struct LongMergeExpectedToFail : Street {
+  LongMergeExpectedToFail() : Street(12) {}
+};
+
+// The firm lease is the last of many to cross, and the rival's location is too late to be held back.
+TEST_F(LongMergeExpectedToFail, ARivalGetsNoPacketsOfAFirmLeaseThatHasYetToCross) {
+  cut(9);
+  posts[0].disk = disk_with_leases(0, 60'000);
+  start(0);
+  run(1min);
+  Phone& winner = join(1, address(7), 0);
+  run(15s);
+  ask_for_lease(winner);
+  run(3s);
+  ASSERT_EQ(lease(9, winner).state, LeaseView::State::firm);
+  delay = 20ms;
+  mend(9);
+  run(4s);
+  ASSERT_TRUE(posts[11].router->leases(winner.mac).empty());
+  Phone& rival = stranger(2, winner.address);
+  roam(rival, 11);
+  const bool misdelivered = run_until(3s, [&] {
+    const auto location = lease(9, winner).location;
+    return hosts(11, rival) && location && location->router == posts[11].router->status().id;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(misdelivered), "misdelivered");
 }
 
 }  // namespace

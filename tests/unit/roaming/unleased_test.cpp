@@ -106,5 +106,34 @@ TEST_F(UnleasedExpectedToFail, AnIdlePhoneWithALeaseAcrossASplitAndNoPrefixGetsN
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(posts[0].router->leases(guest.mac).empty()), "leases");
 }
 
+TEST_F(UnleasedExpectedToFail, AWinnerWithOnlyIpv6ThatHasTakenAnotherPrefixLeavesItsRivalTheFirst) {
+  // The address is router 1's, so neither lease has a generation, and the lower MAC address wins.
+  cut(0);
+  cut(1);
+  run(5s);
+  Phone& winner = stranger(1, address(9));
+  answer_over_ipv6(winner, 0);
+  send(winner, ping6(winner.mac, address6(9)));
+  ASSERT_TRUE(run_until(15s, [&] { return holds(winner); }));
+  const Phone& rival = join(2, winner.address, 2);
+  mend(1);
+  run(5s);
+  roam(winner, 1);
+  send(winner, ping6(winner.mac, address6(9)));
+  send(winner, solicit_router(winner.mac));
+  ASSERT_TRUE(run_until(15s, [&] { return !posts[1].router->leases(winner.mac).empty(); }));
+  const Ipv4 second = posts[1].router->leases(winner.mac).at(0).address;
+  ASSERT_NE(second, rival.address);
+  const auto use_second = [&] { send(winner, ping6(winner.mac, address6(second.value - address(0).value))); };
+  winner.on_ipv6_probe = use_second;
+  run(2s);
+  use_second();
+  ASSERT_TRUE(hosts(1, winner, second));
+  mend(0);
+  run(10s);
+  const bool kept = holds(rival);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept), "kept");
+}
+
 }  // namespace
 }  // namespace tidemesh::roaming::test
