@@ -12,3 +12,5 @@
 **Cost.** One more dump of the queues when an interface is first set up. Queues that 0.5.0 added stay until the next boot, since nothing says whose they are.
 
 **Tests.** `test_clean_leaves_no_queue_but_those_that_others_made_or_use` and `test_sysupgrade_packs_no_updates_program_and_the_router_gets_it_again`. The second runs the hook as `sysupgrade` would. A real `sysupgrade` was not run.
+
+**Still open.** If every router loses the bundle in this way before it can fetch it again, a new router gets none (`test_a_new_router_gets_the_portal_after_every_other_has_had_sysupgrade`). The settings alone cannot be passed on, since the signature covers the whole bundle, and that was not changed.

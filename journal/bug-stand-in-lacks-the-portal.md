@@ -15,4 +15,12 @@ The settings are also copied beside the configuration. That copy is a slot with 
 
 **A hole in the fix,** which a tester (a model) found. An update that is installed while the disk is away stays under the mount point, and outranked the copy at each later late boot. The copy now has its serial, and an older slot only stands in for it (`test_an_old_update_beneath_a_late_disk_turns_no_portal_off`).
 
-**Still open.** 0.5.0's program does not refresh the copy when it passes a trial, so that waits for the next start.
+**Two more,** from the same tester.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| What stood in for an update with no `--settings` took all those of the update before, even its portal. | An empty path meant both "no such file" and "nothing is stood in for". | They are told apart. | `test_a_portal_that_an_update_with_no_settings_ended_stays_off` |
+| A bundle of 0.5.0 turned a portal on, and a late disk at the next start turned it off. | 0.5.0 renews no copy when it passes a trial, and nothing else runs then. | The installed program copies that trial's settings beforehand, to `trial/` within the copy. They count only while the disk knows nothing of that trial, and never for the machine's set-up. The next start that has the disk removes them. | `test_a_late_disk_just_after_a_bundle_of_the_old_release_keeps_to_its_verdict` |
+
+Both failed on 9499eae6. Writing the trial's settings over the copy itself was rejected: a disk that died in the trial would leave an untried `mesh` with no way back.
+The second costs one run of `--version` at each start of a trial. If the disk is lost during a trial of 0.5.0, phones get its untried settings until the router has that bundle again, or a later one.

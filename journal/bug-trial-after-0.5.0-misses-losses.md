@@ -7,6 +7,7 @@
 **Fix.** With no list, the router is taken to have been able to set up its interfaces. One that could not under 0.5.0 either now goes back, which is the side that can be undone.
 
 **A mesh interface that the first bundle left out** still passed. The earlier settings do not say which interfaces mattered, but 0.5.0 leaves a permanent entry in the kernel for each neighbour. The trial's first start adds their interfaces to its note.
-A neighbour that had since gone counts too, and a tunnel with no MAC addresses does not.
+A neighbour that had since gone counts too. On a tunnel with no MAC addresses there is no entry, so each one that has 0.5.0's guard counts, even an idle one. Only a later bundle can drop that.
+`test_a_trial_after_the_old_release_misses_no_tunnel_left_out` failed on 9499eae6.
 
 **Tests.** `test_a_trial_after_the_old_release_fails_at_an_interface_not_set_up`, and `test_a_trial_after_the_old_release_misses_no_interface_left_out`. The first try used the tester's trigger, a filter of priority 1 on the uplink, which had meanwhile stopped being a fault.

@@ -16,3 +16,7 @@
 **Cost.** A router that stays alone after an update's first boot restarts twice an hour. One with a bad update is unwell for three minutes in every six hours. These restarts take no turns with the neighbours.
 
 **Tests.** `ColdStart.*`, `test_an_update_that_leaves_a_router_alone_after_a_power_cut_yields` and `test_an_update_that_loses_one_of_two_links_after_a_power_cut_yields`, which were expected to fail, and `test_an_update_stays_if_what_ran_before_it_does_no_better`.
+
+**A hold ended the comparison,** as that tester also found, so after `--release` the stand-in ran on until a restart. Now a hold or a switch's trial only puts the verdict off. `test_a_comparison_goes_on_after_a_hold` failed on 9499eae6.
+
+**Still open.** An update whose uplink or hostapd fails only after a boot stays, since the wrong guess above showed what comparing for those costs (`AnUpdateWhoseUplinkFailsOnlyAfterABootYields`).

@@ -355,8 +355,8 @@ Slots::Overrides updates_of(const ConfigFile& file, const std::string& original)
 // What stands in for an update sets the machine up in its own way, but phones get what the update says.
 ConfigFile with_updates(ConfigFile file, const Slots::Overrides& updates) {
   const auto sets_up = [](std::string_view key) { return std::ranges::count(kSetUpKeys, key) != 0; };
-  if (!updates.stood_in_for.empty()) {
-    file.override_in_part(updates.stood_in_for, std::not_fn(sets_up));
+  if (updates.stood_in_for) {
+    if (!updates.stood_in_for->empty()) file.override_in_part(*updates.stood_in_for, std::not_fn(sets_up));
     if (!updates.in_use.empty()) file.override_in_part(updates.in_use, sets_up);
   } else if (!updates.in_use.empty()) {
     file.override_with(updates.in_use, kKeys);
@@ -448,7 +448,7 @@ Config read_updated(const std::string& path, const std::string& original) {
   try {
     return config_in(with_updates(std::move(own), updates));
   } catch (const ConfigError& error) {
-    if (updates.stood_in_for.empty()) throw;
+    if (!updates.stood_in_for) throw;
     // The router must stay in reach of the next update, but may let nobody past a portal.
     Config config = config_in(with_updates({path, original, kKeys}, {updates.in_use}));
     config.interfaces.access.clear();

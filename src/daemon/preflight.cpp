@@ -112,7 +112,7 @@ Config read_and_warn(const std::string& path, const std::string& original) {
   Config config = read_config(path, original);
   refuse_bad_set_up(config);
   const Slots::Overrides updates = Slots(config.state_dir, original).settings();
-  for (const std::string& update : {updates.in_use, updates.stood_in_for}) {
+  for (const std::string& update : {updates.in_use, updates.stood_in_for.value_or("")}) {
     if (!update.empty()) os::log("the keys in {} override those in {}", update, original);
   }
   for (const std::string& warning : warnings_about(config)) os::log("{}: warning: {}", original, warning);

@@ -1,6 +1,7 @@
 #include "upgrade/condition.hpp"
 
 #include "linux/io/faults.hpp"
+#include "linux/kernel/filters.hpp"
 #include "linux/kernel/routes.hpp"
 
 namespace tidemesh::shell {
@@ -74,8 +75,10 @@ std::vector<std::string> services_left_in_kernel() {
   std::erase_if(neighbours, [](const os::Neighbour& each) { return !each.address.link_local(); });
   std::vector<std::string> services{kSetsUp};
   for (const os::Link& link : os::read_links(netlink)) {
-    if (link.up && link.name != os::kHubName &&
-        std::ranges::count(neighbours, link.index, &os::Neighbour::link) > 0)
+    if (!link.up || link.name == os::kHubName) continue;
+    // With no MAC addresses a neighbour leaves no entry, so every guarded tunnel counts.
+    if (link.mac ? std::ranges::count(neighbours, link.index, &os::Neighbour::link) > 0
+                 : os::Filters::is_first(netlink, link.index))
       services.push_back(meshes_by(link.name));
   }
   return services;

@@ -37,6 +37,7 @@ constexpr const char* kWhy = "/why";
 constexpr size_t kMostBoots = 4;
 constexpr const char* kKeepsFailing = "it passed its trial, but now fails to start";
 constexpr const char* kWorksBadly = "it passed its trial, but works badly after a boot";
+constexpr const char* kUncopied = "if its disk is mounted late, this router will lack the update's settings";
 // The copy of the settings counts as earlier than any update, so that a router with a new disk fetches its
 // own.
 constexpr admin::Serial kSerialOfCopy = 1ms;
@@ -47,6 +48,18 @@ bool is_there(const std::string& path) { return access(path.c_str(), F_OK) == 0;
 bool older_than_copy(const std::string& slot, const std::string& copy) {
   return !slot.empty() && !copy.empty() &&
          load_fields<Slots::Note>(slot + kNote).serial < load_fields<Slots::Note>(copy + kNote).serial;
+}
+
+std::string settings_in(const std::string& slot) {
+  return os::is_absent(slot + kSettings) ? "" : os::read_text(slot + kSettings);
+}
+
+void copy_slot(const std::string& slot, const std::string& copy) {
+  const std::string text = settings_in(slot);
+  os::make_folders(copy, 0700);
+  os::sync_folder(os::folder_of(copy));
+  text.empty() ? fs::remove(copy + kSettings) : os::replace_file(copy + kSettings, os::bytes_of(text));
+  save_fields(copy + kNote, Slots::Note{load_fields<Slots::Note>(slot + kNote).serial});
 }
 
 // It is kept in the environment, which needs no disk, and outlasts exec.
@@ -109,6 +122,13 @@ std::string Slots::last_passed() const {
   return !copy_.empty() && is_there(copy_ + kSettings) ? copy_ : "";
 }
 
+std::string Slots::later_copy() const {
+  if (copy_.empty()) return {};
+  if (note_in(copy_ + kTrial).serial > std::max(latest(), note_in(folder_ + kFailed).serial))
+    return copy_ + kTrial;
+  return older_than_copy(on_trial() ? in_use() : last_passed(), copy_) ? copy_ : "";
+}
+
 admin::Serial Slots::latest() const {
   return std::max(note_in(folder_ + kTrial).serial, note_in(folder_ + kCurrent).serial);
 }
@@ -128,8 +148,9 @@ Slots::Overrides Slots::settings() const {
     return !slot.empty() && is_there(slot + kSettings) ? slot + kSettings : "";
   };
   const std::string slot = in_use();
-  if (older_than_copy(on_trial() ? slot : last_passed(), copy_)) return {file_in(slot), file_in(copy_)};
-  return {file_in(slot), on_trial() || slot == last_passed() ? "" : file_in(last_passed())};
+  if (const std::string later = later_copy(); !later.empty()) return {file_in(slot), file_in(later)};
+  if (on_trial() || slot == last_passed()) return {file_in(slot)};
+  return {file_in(slot), file_in(last_passed())};
 }
 
 Slots::Contents Slots::contents() const {
@@ -149,7 +170,7 @@ Slots::Contents Slots::contents() const {
     contents.trial = note_in(in_use());
     return contents;
   }
-  contents.only_copy = (!copy_.empty() && last_passed() == copy_) || older_than_copy(last_passed(), copy_);
+  contents.only_copy = (!copy_.empty() && last_passed() == copy_) || !later_copy().empty();
   contents.stands_in = note_in(folder_ + kCurrent).serial > contents.current.serial && !outdated();
   std::optional<ColdStart> cold = outdated() ? std::nullopt : cold_start();
   // The one whose turn it is may have failed to start.
@@ -207,6 +228,7 @@ std::string Slots::program_for_start(const Hold& hold) const {
   const std::string slot = hold.on_trial()                 ? last_passed()
                            : !hold.held() && start_trial() ? folder_ + kTrial
                                                            : start_passed_update();
+  if (slot == folder_ + kTrial) copy_trial_of_last_release();
   setenv(kChoice, fmt::format("{} {} {}", note_in(slot).serial / 1ms, latest() / 1ms, state_dir_).c_str(), 1);
   // A program that knows of no choice would take the settings that were passed over.
   const bool usual = slot == folder_ + (is_there(folder_ + kTrial + kStarted) ? kTrial : kCurrent);
@@ -364,16 +386,26 @@ void Slots::pass_trial() const {
 }
 
 void Slots::copy_settings() const try {
-  if (copy_.empty() || !is_there(folder_ + kCurrent) || older_than_copy(folder_ + kCurrent, copy_)) return;
-  const std::string original = folder_ + kCurrent + kSettings;
-  const std::string text = os::is_absent(original) ? "" : os::read_text(original);
-  if (text == os::read_text_if_there(copy_ + kSettings)) return;
-  os::make_folders(copy_, 0700);
-  os::sync_folder(os::folder_of(copy_));
-  text.empty() ? fs::remove(copy_ + kSettings) : os::replace_file(copy_ + kSettings, os::bytes_of(text));
-  save_fields(copy_ + kNote, Note{note_in(folder_ + kCurrent).serial});
+  if (copy_.empty()) return;
+  const std::string current = folder_ + kCurrent;
+  if (is_there(current) && !older_than_copy(current, copy_) &&
+      settings_in(current) != os::read_text_if_there(copy_ + kSettings))
+    copy_slot(current, copy_);
+  if (is_there(copy_ + kTrial) && later_copy() != copy_ + kTrial) fs::remove_all(copy_ + kTrial);
 } catch (const std::system_error& error) {
-  os::log("{}; if its disk is mounted late, this router will lack the update's settings", error.what());
+  os::log("{}; {}", error.what(), kUncopied);
+}
+
+// 0.5.0 renews no copy when it passes a trial, so its settings are copied beforehand. They are untried, so
+// they never set the machine up, and the next start that has the disk removes them.
+void Slots::copy_trial_of_last_release() const try {
+  const std::string slot = folder_ + kTrial;
+  const std::string program = program_in(slot);
+  if (!copy_.empty() && !program.empty() && !older_than_copy(slot, copy_) &&
+      os::run({program, "--version"}, Hold::kLongestCheck).complaint == "tidemeshd 0.5.0")
+    copy_slot(slot, copy_ + kTrial);
+} catch (const std::system_error& error) {
+  os::log("{}; {}", error.what(), kUncopied);
 }
 
 void Slots::go_back(const std::string& why) const {

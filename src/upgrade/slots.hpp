@@ -39,7 +39,8 @@ class Slots {
   // The files whose keys override the router's own. Either may be empty.
   struct Overrides {
     std::string in_use;
-    std::string stood_in_for;  // those of the last update that passed, if something else runs in its place
+    // Those of the last update that passed, if something else runs in its place.
+    std::optional<std::string> stood_in_for;
   };
 
   // Without the path of the router's own settings, this knows only the state folder.
@@ -97,6 +98,8 @@ class Slots {
   // A slot is named by its folder, and the installed program with its own settings by an empty name.
   std::string in_use() const;
   std::string last_passed() const;
+  // A copy of settings that are later than any on the disk, if there is one.
+  std::string later_copy() const;
   Note note_in(const std::string& slot) const;
   std::string own_slot() const;
   bool is_held_copy() const;
@@ -107,6 +110,7 @@ class Slots {
   std::optional<ColdStart> cold_start() const;
   bool installed_since(admin::Serial signed_at, const std::string& version) const;
   void copy_settings() const;
+  void copy_trial_of_last_release() const;
   bool start_trial() const;
   std::string start_passed_update() const;
   void bring_back_previous() const;

@@ -380,7 +380,7 @@ void Updater::judge_trial(Time now) {
 
 void Updater::judge_cold_start(const ColdStart& cold_start, Time now) {
   const Json status = status_();
-  if (is_switching(status)) return contents_.cold_start.reset();
+  if (is_switching(status)) return;
   const Slots::Note& note = contents_.last_passed;
   const ColdStart::Losses losses = losses_after_boot(status, {note.ailments, note.services});
   const std::optional<ColdStart::Turn> turn = cold_start.next(losses, now - started_, note.trial);

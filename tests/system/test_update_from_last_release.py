@@ -10,13 +10,14 @@ from typing import Iterator
 
 import pytest
 
-from rig import BUILD, Network, Transfer, wait_for
+from rig import BUILD, Network, Router, Transfer, wait_for
 from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
 from rig.providers import calling
 from rig.state import kept_by
 from rig.switching import restart_after_switch, tidemeshd
 from rig.updating import (CTL, FAST, UPDATED, Desk, begin_another_boot, program_of, progress, supervised,
                           wait_for_steps)
+from test_forwarding import tunnel
 
 OLD = BUILD / "release-0.5.0"
 PEST, LATER_PEST = "02:00:00:00:99:01", "02:00:00:00:99:02"
@@ -76,6 +77,12 @@ class District:
             router.wait_to_ping(SERVER)
             assert kept_by(router).holders == {self.near.mac, self.far.mac}
             assert kept_by(router).bans == {PEST, *later_bans} and router.number("admissions") == 1
+
+
+def verdict_of(router: Router) -> set[str]:
+    """For a router that is the only one to take the bundle, or the first."""
+    return wait_for("a verdict",
+                    lambda: {"installed", "went_back"} & set(progress(router).get("routers", [])), 120)
 
 
 def test_a_district_updates_and_is_then_given_the_old_release_again(net: Network, desk: Desk) -> None:
@@ -166,9 +173,43 @@ def test_a_trial_after_the_old_release_misses_no_interface_left_out(net: Network
     net.start(*routers[:3 if had_neighbour else 2])
     with supervised([middle]):
         middle.run(CTL, "update", desk.sign("next", f'mesh = ["{middle.mesh[0]}"]', trial_s=5))
-        verdict = wait_for("a verdict",
-                           lambda: {"installed", "went_back"} & set(progress(middle).get("routers", [])), 120)
-    assert verdict == {"went_back" if had_neighbour else "installed"}
+        assert verdict_of(middle) == {"went_back" if had_neighbour else "installed"}
+
+
+@pytest.mark.parametrize("left_out", [True, False])
+def test_a_trial_after_the_old_release_misses_no_tunnel_left_out(net: Network, desk: Desk,
+                                                                 left_out: bool) -> None:
+    near, middle = net.line(2)
+    far = net.router("far")
+    middle.program = [OLD / "tidemeshd"]
+    middle.settings.update(operator_key=desk.key)
+    with tunnel(middle, far, mtu=1400), middle.tun("other0"):
+        middle.mesh.remove("other0")
+        middle.run("ip link set other0 up")
+        for router in [near, middle, far]:
+            router.start()
+        wait_for("them to meet", lambda: middle.number("routers") == 3)
+        with supervised([middle]):
+            middle.run(CTL, "update", desk.sign("next", f'mesh = ["{middle.mesh[0]}"]' * left_out, trial_s=5))
+            assert verdict_of(middle) == {"went_back" if left_out else "installed"}
+
+
+@pytest.mark.parametrize("passes", [True, False])
+def test_a_late_disk_just_after_a_bundle_of_the_old_release_keeps_to_its_verdict(net: Network, desk: Desk,
+                                                                                 passes: bool) -> None:
+    router, _ = net.line(2, operator_key=desk.key)
+    net.start(router)
+    subprocess.run(["strip", "-o", desk.program, OLD / "tidemeshd"], check=True)
+    settings = 'portal_page = "http://10.99.0.1/"\n' + ("" if passes else 'mesh = ["absent0"]')
+    with supervised([router]):
+        router.run(CTL, "update", desk.sign("back", settings, trial_s=5))
+        assert verdict_of(router) == {"installed" if passes else "went_back"}
+    router.kill()
+    begin_another_boot(router)
+    router.run("mv state disk")
+    net.start(router)
+    assert router.ctl("captive", PEST)["captive"] == passes
+    assert ("last update" in str(router.ctl("status")["faults"])) == passes
 
 
 def test_a_border_that_sends_no_checks_forwards_while_the_old_release_catches_up(net: Network) -> None:

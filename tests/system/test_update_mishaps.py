@@ -4,12 +4,12 @@ import socket
 
 import pytest
 
-from rig import SOURCE, Network, Router, holds_for, wait_for
+from rig import Network, Router, holds_for, wait_for
 from rig.state import kept_by, use
 from rig.switching import START_AGAIN, install, start_as_it_is, tidemeshd
 from rig.tracing import traced
 from rig.updating import (CTL, FAST, UPDATED, Desk, begin_another_boot, is_started_again, program_of, progress,
-                          started, supervised, wait_for_steps)
+                          started, supervised, sysupgrade, wait_for_steps)
 
 pytestmark = pytest.mark.long
 PORTAL_PAGE, METRICS = 'portal_page = "http://10.99.0.1/"\n', 'metrics_listen = "127.0.0.1:9100"\n'
@@ -95,17 +95,7 @@ def test_sysupgrade_packs_no_updates_program_and_the_router_gets_it_again(net: N
     for number in [1, 2]:
         update(desk, routers, number)
     router.stop()
-    files = {f"/etc/tidemesh/{file.relative_to(router.folder)}": file
-             for file in router.folder.glob("state/**/*") if file.is_file()}
-    listed = router.write("conffiles", "".join(name + "\n" for name in files))
-    router.run("sh", "-c", '. "$0"; for hook in $sysupgrade_init_conffiles; do $hook "$1"; done',
-               SOURCE / "packaging/openwrt/files/lib/upgrade/tidemesh.sh", listed)
-    packed = listed.read_text().split()
-    assert sum(files.pop(name).stat().st_size for name in packed) < desk.program.stat().st_size / 10
-    for name, file in files.items():
-        assert "/update/" in name
-        file.unlink()
-    begin_another_boot(router)
+    assert sysupgrade(router) < desk.program.stat().st_size / 10
     start_as_it_is(router)
     assert "fd00:2:" in router.run(CTL, "status")
     with supervised(routers):
@@ -204,6 +194,22 @@ def test_a_portal_that_an_update_turned_on_stays_on(net: Network, desk: Desk, ea
             answer = wait_for("an answer", lambda: router.attempt(CTL, "captive", "02:00:00:00:99:01").stdout)
     assert '"captive":true' in answer and "last update" in str(router.ctl("status")["faults"])
     assert ("fd00:2:" in router.run(CTL, "status")) == (mishaps == "late disk")
+
+
+def test_a_portal_that_an_update_with_no_settings_ended_stays_off(net: Network, desk: Desk) -> None:
+    router, _ = net.line(2, operator_key=desk.key, metrics_listen="127.0.0.1:9100")
+    net.start(router)
+    update(desk, [router], 1, PORTAL_PAGE + 'metrics_listen = "127.0.0.1:9101"')
+    with supervised([router]):
+        router.run(CTL, "update", desk.sign("bare", None, trial_s=5))
+        wait_for_steps(router, "bare", installed=1)
+    router.kill()
+    with router.socket() as squatter:
+        squatter.bind(("127.0.0.1", 9100))
+        with supervised([router]):
+            wait_for_steps(router, "bare", went_back=1)
+    assert program_of(router) == "state/update/previous/tidemeshd"
+    assert not router.ctl("captive", "02:00:00:00:99:01")["captive"]
 
 
 def test_a_router_that_cannot_obey_an_updates_settings_runs_but_serves_no_phones(net: Network,
@@ -441,6 +447,22 @@ def test_an_update_stays_if_what_ran_before_it_does_no_better(net: Network, desk
         assert not wait_for_steps(router, "u1", installed=1, unaware=1)["stopped"]
         wait_for_settings(router, 1)
     assert "update" not in str(router.ctl("status")["faults"])
+
+
+def test_a_comparison_goes_on_after_a_hold(net: Network, desk: Desk) -> None:
+    router = lone_router(net, desk)
+    for number in [1, 2]:
+        update(desk, [router], number)
+    router.kill()
+    begin_another_boot(router)
+    router.run(f"ip link delete {router.settings['access']}")
+    with supervised([router]):
+        wait_for_settings(router, 1)
+    assert tidemeshd(router, "--hold") == ""
+    holds_for("the hold outlasts the stand-in's turn", router.daemon.running, 32)
+    assert tidemeshd(router, "--release") == ""
+    with supervised([router]):
+        wait_for_settings(router, 2)
 
 
 def test_a_cable_whose_far_end_is_off_after_a_boot_is_no_reason_to_restart(net: Network, desk: Desk) -> None:

@@ -40,11 +40,13 @@ class Desk:
                             'return argv[1] && !strcmp(argv[1], "--version") ? puts("tidemeshd 9") < 0 '
                             f": {status}; }}")
 
-    def sign(self, label: str, settings: str = "", trial_s: int = 1, package: Path | None = None) -> Path:
-        (self.folder / "changes.toml").write_text(settings)
+    def sign(self, label: str, settings: str | None = "", trial_s: int = 1,
+             package: Path | None = None) -> Path:
+        (self.folder / "changes.toml").write_text(settings or "")
+        changes = [] if settings is None else [f"--settings={self.folder}/changes.toml"]
         bundle = self.folder / f"{label}.bundle"
         subprocess.run([CTL, "bundle", bundle, package or self.program, "--trial", str(trial_s),
-                        "--settings", self.folder / "changes.toml", "--operator-key", self.folder / "secret"],
+                        *changes, "--operator-key", self.folder / "secret"],
                        check=True, capture_output=True, text=True)
         return bundle
 
@@ -71,6 +73,21 @@ def supervised(routers: list[Router],
 def begin_another_boot(router: Router) -> None:
     boot = str(uuid.uuid4())
     router.run("mount", "--bind", router.write(boot, boot + "\n"), "/proc/sys/kernel/random/boot_id")
+
+
+def sysupgrade(router: Router) -> int:
+    """Leaves of a stopped router's state what OpenWrt would pack, and gives its size."""
+    files = {f"/etc/tidemesh/{file.relative_to(router.folder)}": file
+             for file in router.folder.glob("state/**/*") if file.is_file()}
+    listed = router.write("conffiles", "".join(name + "\n" for name in files))
+    router.run("sh", "-c", '. "$0"; for hook in $sysupgrade_init_conffiles; do $hook "$1"; done',
+               SOURCE / "packaging/openwrt/files/lib/upgrade/tidemesh.sh", listed)
+    size = sum(files.pop(name).stat().st_size for name in listed.read_text().split())
+    for name, file in files.items():
+        assert "/update/" in name
+        file.unlink()
+    begin_another_boot(router)
+    return size
 
 
 def progress(router: Router) -> Any:

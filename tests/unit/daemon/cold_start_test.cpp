@@ -1,6 +1,9 @@
 #include "upgrade/cold_start.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+
+#include "upgrade/condition.hpp"
 
 namespace tidemesh::shell {
 namespace {
@@ -68,6 +71,21 @@ TEST(ColdStart, AnUpdateThatLeavesItsRouterAloneYieldsHoweverLateTheNeighbourBoo
         day_in([&](bool earlier, Duration now) { return earlier && now >= boots ? kWell : kAlone; });
     EXPECT_GT(day.on_earlier, 23h - boots);
   }
+}
+
+TEST(ColdStartExpectedToFail, AnUpdateWhoseUplinkFailsOnlyAfterABootYields) {
+  const Json well = Json::parse(R"({"faults": [], "ready": true, "routers": 2, "hostapd": [], "uplink": true,
+      "way_out": "working", "way_out_ipv4": "working", "way_out_ipv6": "none",
+      "interfaces": [{"name": "mesh0", "role": "mesh", "present": true, "up": true},
+                     {"name": "wan0", "role": "uplink", "present": true, "up": true}]})");
+  Json unwell = well;
+  unwell.update({{"uplink", false}, {"way_out", "none"}, {"way_out_ipv4", "none"}});
+  const Condition before = Condition::of(well);
+  ASSERT_FALSE(Condition::of(unwell).losses_since(before).empty());
+  const Losses with_earlier = losses_after_boot(well, before);
+  const Losses with_update = losses_after_boot(unwell, before);
+  const Day day = day_in([&](bool earlier, Duration) { return earlier ? with_earlier : with_update; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(day.on_earlier, 23h), "on_earlier");
 }
 
 }  // namespace
