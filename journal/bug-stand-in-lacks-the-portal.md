@@ -24,3 +24,5 @@ The settings are also copied beside the configuration. That copy is a slot with 
 
 Both failed on 9499eae6. Writing the trial's settings over the copy itself was rejected: a disk that died in the trial would leave an untried `mesh` with no way back.
 The second costs one run of `--version` at each start of a trial. If the disk is lost during a trial of 0.5.0, phones get its untried settings until the router has that bundle again, or a later one.
+
+**The hole beneath the disk was only half closed,** as the desk tester (a model) found. The hidden slot still gave `mesh`, `access` and the rest of the set-up, so a router could be alone while its disk was away. Now the copy counts whole, until that fails five starts. The copy's serial also advances when a bundle has the same settings as the last, or a hidden trial from between the two would outrank it (`test_a_failed_trial_beneath_a_late_disk_turns_no_portal_off`).

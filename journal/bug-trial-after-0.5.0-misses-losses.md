@@ -11,3 +11,7 @@ A neighbour that had since gone counts too. On a tunnel with no MAC addresses th
 `test_a_trial_after_the_old_release_misses_no_tunnel_left_out` failed on 9499eae6.
 
 **Tests.** `test_a_trial_after_the_old_release_fails_at_an_interface_not_set_up`, and `test_a_trial_after_the_old_release_misses_no_interface_left_out`. The first try used the tester's trigger, a filter of priority 1 on the uplink, which had meanwhile stopped being a fault.
+
+**The reverse,** found by the desk tester (a model): a router that lacked the sent key under 0.5.0 too went back, since only this release lists that fault. It now counts as there before (`test_a_sent_key_that_the_old_release_lacked_too_fails_no_trial`).
+
+**Still open.** That trial misses a hostapd that its settings leave out, of which the kernel keeps no trace (`test_a_trial_after_the_old_release_misses_no_hostapd_left_out`).

@@ -19,4 +19,7 @@
 
 **A hold ended the comparison,** as that tester also found, so after `--release` the stand-in ran on until a restart. Now a hold or a switch's trial only puts the verdict off. `test_a_comparison_goes_on_after_a_hold` failed on 9499eae6.
 
+**The wrong yardstick,** found by the desk tester (a model). A boot was judged by the services from before the trial. Those leave out idle ports, so a spare one hid a lost one. They also lack what the update itself brought into use, and after 0.5.0 `access`. The note now gets the services that the router has when the trial passes.
+So an idle interface that is gone after the first boot costs one comparison too. The tests are `test_an_update_that_loses_one_of_two_links_after_a_power_cut_yields` with a spare port, and `test_the_update_from_the_old_release_yields_if_it_lacks_access_after_a_boot`.
+
 **Still open.** An update whose uplink or hostapd fails only after a boot stays, since the wrong guess above showed what comparing for those costs (`AnUpdateWhoseUplinkFailsOnlyAfterABootYields`).

@@ -66,7 +66,7 @@ One release starts the next, so these names in `state_dir/update` must last:
 | `bundle`, `waves` | The latest bundle, or its start; how far it may be installed |
 | `proven` | The last bundle that reached wave 3 |
 | `next/`, `trial/`, `current/`, `previous/`, `failed/` | An update that is unpacked, on trial, in use, replaced, or given up. Each step is a rename. |
-| In those: `tidemeshd`, `settings.toml`, `note` | The update; its serial, its trial's length, and the earlier ailments and services |
+| In those: `tidemeshd`, `settings.toml`, `note` | The update; its serial, its trial's length, and the ailments and services from before it. Once it has passed, the services are those of that moment. |
 | `passed` | It was `started`. Its program obeys `TIDEMESH_UPDATE`, which names the update that a process runs, and reports a sound start. |
 | `replaces`, `started`, `why` | The installed program's CRC-32; the trial's boots since its last clean stop, one a line; why it failed |
 | `passed-cold` | It has also been judged after a boot. |

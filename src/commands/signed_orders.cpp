@@ -107,9 +107,7 @@ std::vector<std::string> membership_faults(const records::RecordSet& records,
   const std::vector<Key>& keys = context.settings.keys;
   const auto is_latest = [&](const Key& key) { return is_latest_key(records, key); };
   if (change && !keys.empty() && !is_revoked(records, own) && std::ranges::none_of(keys, is_latest))
-    faults.emplace_back(
-        "this router lacks the sent key, so a revoked router can join it; put that key in key_file, or enrol "
-        "and revoke again");
+    faults.emplace_back(kLacksSentKey);
   return faults;
 }
 

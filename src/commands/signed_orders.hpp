@@ -27,6 +27,9 @@ void take_signed(records::RecordSet& records, const Json& request);
 // What the operator has yet to do for this router.
 std::vector<std::string> membership_faults(const records::RecordSet& records,
                                            const std::optional<PublicKey>& own, bool has_uplink);
+inline constexpr const char* kLacksSentKey =
+    "this router lacks the sent key, so a revoked router can join it; put that key in key_file, or enrol "
+    "and revoke again";
 void report_unspread(const admin::Membership::Unspread& unspread);
 // Not once it has been wiped, and so has another key.
 bool is_revoked(const records::RecordSet& records, const std::optional<PublicKey>& own);

@@ -15,7 +15,7 @@ namespace tidemesh::shell {
 struct ColdStart {
   // Two releases take turns by these, so their numbers must last.
   enum class Turn : uint8_t { update, earlier, update_again, earlier_stays, update_stays, passed };
-  // What the router has lost since before the update.
+  // What the router has lost since the update passed its trial.
   struct Losses {
     std::vector<std::string> all;  // sorted
     bool alone = false;

@@ -43,7 +43,8 @@ Condition Condition::of(const Json& status, const std::function<bool(InterfaceId
   InterfaceId mesh = 0;
   for (const Json& interface : status.at("interfaces")) {
     const Json& role = interface.at("role");
-    if (role == "mesh" && matters(mesh++)) services.push_back(meshes_by(interface.at("name")));
+    if (role == "mesh" && matters(mesh++) && interface.at("present") == true)
+      services.push_back(meshes_by(interface.at("name")));
     if (role == "access" && interface.at("up") == true) services.emplace_back(kServes);
   }
   if (status.at("uplink") == true) services.emplace_back("has a working uplink");

@@ -10,7 +10,8 @@ struct Condition {
   std::vector<std::string> ailments;
   std::vector<std::string> services;  // each completes "it no longer"
 
-  // `status` is the daemon's. A mesh interface is a service if `matters` says so of its number.
+  // `status` is the daemon's. A mesh interface is a service if it exists, and `matters` says so of its
+  // number.
   static Condition of(
       const Json& status, const std::function<bool(InterfaceId)>& matters = [](InterfaceId) { return true; });
   // Empty if this is no worse.

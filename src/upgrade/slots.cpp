@@ -7,6 +7,7 @@
 #include <cstring>
 #include <filesystem>
 
+#include "commands/signed_orders.hpp"
 #include "core/sealed.hpp"
 #include "linux/io/process.hpp"
 #include "upgrade/condition.hpp"
@@ -44,10 +45,9 @@ constexpr admin::Serial kSerialOfCopy = 1ms;
 
 bool is_there(const std::string& path) { return access(path.c_str(), F_OK) == 0; }
 
-// As is an update that was installed beneath a late disk's mount point, and has been hidden since.
-bool older_than_copy(const std::string& slot, const std::string& copy) {
-  return !slot.empty() && !copy.empty() &&
-         load_fields<Slots::Note>(slot + kNote).serial < load_fields<Slots::Note>(copy + kNote).serial;
+bool is_older(const std::string& slot, const std::string& other) {
+  return !slot.empty() && !other.empty() &&
+         load_fields<Slots::Note>(slot + kNote).serial < load_fields<Slots::Note>(other + kNote).serial;
 }
 
 std::string settings_in(const std::string& slot) {
@@ -126,7 +126,8 @@ std::string Slots::later_copy() const {
   if (copy_.empty()) return {};
   if (note_in(copy_ + kTrial).serial > std::max(latest(), note_in(folder_ + kFailed).serial))
     return copy_ + kTrial;
-  return older_than_copy(on_trial() ? in_use() : last_passed(), copy_) ? copy_ : "";
+  // An update that was installed beneath a late disk's mount point has been hidden since.
+  return is_older(on_trial() ? in_use() : last_passed(), copy_) ? copy_ : "";
 }
 
 admin::Serial Slots::latest() const {
@@ -148,9 +149,11 @@ Slots::Overrides Slots::settings() const {
     return !slot.empty() && is_there(slot + kSettings) ? slot + kSettings : "";
   };
   const std::string slot = in_use();
-  if (const std::string later = later_copy(); !later.empty()) return {file_in(slot), file_in(later)};
-  if (on_trial() || slot == last_passed()) return {file_in(slot)};
-  return {file_in(slot), file_in(last_passed())};
+  const std::string later = later_copy();
+  const bool untried = later == copy_ + kTrial;
+  const bool first_choice = on_trial() || slot == last_passed();
+  if (first_choice && !untried) return {file_in(later.empty() ? slot : later)};
+  return {file_in(slot), file_in(later.empty() ? last_passed() : later)};
 }
 
 Slots::Contents Slots::contents() const {
@@ -363,6 +366,7 @@ void Slots::complete_note() const {
   Note note = note_in(folder_ + kTrial);
   if (!on_trial() || !note.services.empty()) return;
   note.services = services_left_in_kernel();
+  note.ailments.emplace_back(kLacksSentKey);  // which 0.5.0 does not look for
   save_fields(folder_ + kTrial + kNote, note);
 }
 
@@ -385,11 +389,20 @@ void Slots::pass_trial() const {
   fs::remove_all(folder_ + kNext);
 }
 
+void Slots::note_services(const std::vector<std::string>& services) const try {
+  Note note = note_in(folder_ + kCurrent);
+  note.services = services;
+  if (note.serial != admin::Serial{}) save_fields(folder_ + kCurrent + kNote, note);
+} catch (const std::system_error& error) {
+  os::log_line(error.what());
+}
+
 void Slots::copy_settings() const try {
   if (copy_.empty()) return;
   const std::string current = folder_ + kCurrent;
-  if (is_there(current) && !older_than_copy(current, copy_) &&
-      settings_in(current) != os::read_text_if_there(copy_ + kSettings))
+  const bool behind = is_there(copy_ + kNote) && is_older(copy_, current);
+  if (is_there(current) && !is_older(current, copy_) &&
+      (behind || settings_in(current) != os::read_text_if_there(copy_ + kSettings)))
     copy_slot(current, copy_);
   if (is_there(copy_ + kTrial) && later_copy() != copy_ + kTrial) fs::remove_all(copy_ + kTrial);
 } catch (const std::system_error& error) {
@@ -401,7 +414,7 @@ void Slots::copy_settings() const try {
 void Slots::copy_trial_of_last_release() const try {
   const std::string slot = folder_ + kTrial;
   const std::string program = program_in(slot);
-  if (!copy_.empty() && !program.empty() && !older_than_copy(slot, copy_) &&
+  if (!copy_.empty() && !program.empty() && !is_older(slot, copy_) &&
       os::run({program, "--version"}, Hold::kLongestCheck).complaint == "tidemeshd 0.5.0")
     copy_slot(slot, copy_ + kTrial);
 } catch (const std::system_error& error) {

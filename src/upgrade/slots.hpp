@@ -17,7 +17,7 @@ class Slots {
   struct Note {
     admin::Serial serial{};  // 0 if the slot is empty
     Duration trial{};
-    std::vector<std::string> ailments;  // with the next, the router's Condition before
+    std::vector<std::string> ailments;  // with the next, the router's Condition before the trial
     std::vector<std::string> services;
     auto fields() { return std::tie(serial, trial, ailments, services); }
     // A router that is not well when its trial is over has twice as long again.
@@ -90,6 +90,8 @@ class Slots {
   // For a trial that 0.5.0 began, before its daemon starts.
   void complete_note() const;
   void pass_trial() const;
+  // What the router had when its update passed, by which that is judged after a boot.
+  void note_services(const std::vector<std::string>& services) const;
   void go_back(const std::string& why) const;
   // For the next start.
   void note_cold_start(const ColdStart& next) const;

@@ -357,16 +357,20 @@ void Updater::install() {
 void Updater::judge_trial(Time now) {
   const Slots::Note& note = contents_.trial;
   if (now < started_ + note.trial) return;
-  const std::vector<std::string> losses =
-      Condition::of(status_()).losses_since({note.ailments, note.services});
+  const Condition condition = Condition::of(status_());
+  const std::vector<std::string> losses = condition.losses_since({note.ailments, note.services});
   if (losses.empty()) {
     if (!trouble_.empty()) return;
-    take_step([this] { slots_.pass_trial(); },
-              [this] {
-                contents_.current = std::exchange(contents_.trial, {});
-                contents_.lacks_program = false;
-                os::log("the update has passed its trial");
-              });
+    take_step(
+        [this, services = condition.services] {
+          slots_.pass_trial();
+          slots_.note_services(services);
+        },
+        [this] {
+          contents_.current = std::exchange(contents_.trial, {});
+          contents_.lacks_program = false;
+          os::log("the update has passed its trial");
+        });
   } else if (now >= started_ + note.longest()) {
     // If the disk cannot record this, the next start passes the trial over.
     stepping_ = true;

@@ -11,7 +11,9 @@ from typing import Iterator
 import pytest
 
 from rig import BUILD, Network, Router, Transfer, wait_for
+from rig.access_point import AccessPoint
 from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
+from rig.open_bug import open_bug, the_bug
 from rig.providers import calling
 from rig.state import kept_by
 from rig.switching import restart_after_switch, tidemeshd
@@ -210,6 +212,54 @@ def test_a_late_disk_just_after_a_bundle_of_the_old_release_keeps_to_its_verdict
     net.start(router)
     assert router.ctl("captive", PEST)["captive"] == passes
     assert ("last update" in str(router.ctl("status")["faults"])) == passes
+
+
+def test_the_update_from_the_old_release_yields_if_it_lacks_access_after_a_boot(net: Network,
+                                                                                desk: Desk) -> None:
+    router, _ = net.line(2, operator_key=desk.key)
+    router.program = [OLD / "tidemeshd"]
+    net.start(router)
+    with supervised([router]):
+        router.run(CTL, "update", desk.sign("next", 'access = "br-guest"', trial_s=5))
+        wait_for_steps(router, "next", installed=1)
+    router.kill()
+    begin_another_boot(router)
+    router.run("ip link delete br-guest")
+    with supervised([router]):
+        wait_for("the stand-in", lambda: "unwell after its boot" in router.attempt(CTL, "status").stdout, 90)
+
+
+def test_a_sent_key_that_the_old_release_lacked_too_fails_no_trial(net: Network, desk: Desk) -> None:
+    router, thief = routers = net.line(2, operator_key=desk.key)
+    for each in routers:
+        each.program = [OLD / "tidemeshd"]
+    net.start(*routers)
+    wait_for("the keys", lambda: sum(bool(row["public_key"]) for row in router.ctl("routers")) == 2)
+    signed = ("--operator-key", desk.folder / "secret")
+    router.run(OLD / "tidemeshctl", "enrol", *signed)
+    thief.kill()
+    router.run(OLD / "tidemeshctl", "revoke", thief.name, *signed)
+    router.stop()
+    (router.folder / "state/keys").unlink()
+    router.start()
+    router.wait_ready()
+    with supervised([router]):
+        router.run(CTL, "update", desk.sign("next", trial_s=5))
+        assert verdict_of(router) == {"installed"}
+    assert "lacks the sent key" in str(router.ctl("status")["faults"])
+
+
+@open_bug("0.5.0 does not note which hostapd it heard")
+def test_a_trial_after_the_old_release_misses_no_hostapd_left_out(net: Network, desk: Desk) -> None:
+    router, _ = net.line(2, operator_key=desk.key)
+    router.program = [OLD / "tidemeshd"]
+    net.start(router)
+    AccessPoint(router)
+    with supervised([router]):
+        router.run(CTL, "update", desk.sign("next", "hostapd = []", trial_s=5))
+        verdict = verdict_of(router)
+    with the_bug():
+        assert verdict == {"went_back"}
 
 
 def test_a_border_that_sends_no_checks_forwards_while_the_old_release_catches_up(net: Network) -> None:

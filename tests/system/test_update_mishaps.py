@@ -419,15 +419,19 @@ def test_an_update_that_leaves_a_router_alone_after_a_power_cut_yields(net: Netw
     assert router.ctl("captive", "02:00:00:00:99:01")["captive"]
 
 
-def test_an_update_that_loses_one_of_two_links_after_a_power_cut_yields(net: Network, desk: Desk) -> None:
+@pytest.mark.parametrize("spare_port", [False, True])
+def test_an_update_that_loses_one_of_two_links_after_a_power_cut_yields(net: Network, desk: Desk,
+                                                                        spare_port: bool) -> None:
     _, router, _ = routers = net.line(3)
-    west, east = router.mesh
-    router.settings.update(operator_key=desk.key, mesh=[west, east, "renamed0"])
+    east = router.mesh[1]
+    if spare_port:
+        net.link(router, net.node("nobody"))
+    router.settings.update(operator_key=desk.key, mesh=[*router.mesh, "renamed0"])
     for each in routers:
         each.start()
     wait_for("them to meet", lambda: router.number("routers") == 3)
     with supervised([router]):
-        router.run(CTL, "update", desk.sign("next", f'mesh = ["{west}", "{east}"]', trial_s=5))
+        router.run(CTL, "update", desk.sign("next", f"mesh = {router.mesh}", trial_s=5))
         wait_for_steps(router, "next", installed=1, unaware=2)
     router.kill()
     begin_another_boot(router)
@@ -486,3 +490,22 @@ def test_an_old_update_beneath_a_late_disk_turns_no_portal_off(net: Network, des
     start_as_it_is(router)
     router.wait_ready()
     assert router.ctl("captive", "02:00:00:00:99:01")["captive"] and router.ctl("status")["faults"]
+    assert "fd00:2:" in router.run(CTL, "status")
+
+
+def test_a_failed_trial_beneath_a_late_disk_turns_no_portal_off(net: Network, desk: Desk) -> None:
+    router = lone_router(net, desk)
+    update(desk, [router], 1, PORTAL_PAGE)
+    begin_trial(desk, router, "", trial_s=1000)
+    router.attempt("cp -a state beneath")
+    router.kill()
+    with supervised([router]):
+        wait_for_steps(router, "tried", went_back=1)
+        router.run(CTL, "update", desk.sign("again", marked(1) + PORTAL_PAGE, trial_s=5))
+        wait_for_steps(router, "again", installed=1)
+    router.kill()
+    begin_another_boot(router)
+    router.run("sh -ec 'mv state disk; mv beneath state'")
+    start_as_it_is(router)
+    router.wait_ready()
+    assert router.ctl("captive", "02:00:00:00:99:01")["captive"]
