@@ -146,7 +146,9 @@ class Explorer {
       return same != outcome.failures.end();
     };
     const Scenario small = shrink(scenario_of(seed), fails, options_.shrink_tries);
-    const std::string path = fmt::format("{}/seed-{}.jsonl", options_.out, seed);
+    // One seed may break several checks.
+    const std::string path =
+        fmt::format("{}/seed-{}.{}.jsonl", options_.out, seed, kind.substr(0, kind.find(':')));
     std::ofstream file(path);
     write_scenario(file, small);
     if (!file.flush()) throw BadInput("cannot write " + path);
