@@ -4,10 +4,11 @@ import contextlib
 import select
 import socket
 import time
+from typing import Iterator
 
 import pytest
 
-from rig import Capture, Network, Phone, wait_for
+from rig import Capture, Network, Node, Phone, wait_for
 from rig.border import SERVER
 from rig.providers import Providers, connect
 
@@ -85,28 +86,66 @@ def test_a_connection_takes_the_exit_whose_syn_ack_the_phone_took(net: Network) 
             assert caller[0] == district.public_address(first) and passes(near, far)
 
 
-def test_a_border_knows_after_its_restart_which_syn_ack_it_sent(net: Network) -> None:
-    district = Providers(net)
-    phone, server, border = district.start(), district.server, district.borders[0]
+def acknowledge(phone: Phone, rule: str) -> None:
+    phone.run("nft -f -", stdin="flush ruleset\ntable ip other { chain out { "
+              f"type filter hook output priority 0; tcp flags & syn == 0 tcp dport 443 {rule}; }}; }}")
 
-    def acknowledge(rule: str) -> None:
-        phone.run("nft -f -", stdin="flush ruleset\ntable ip other { chain out { "
-                  f"type filter hook output priority 0; tcp flags & syn == 0 tcp dport 443 {rule}; }}; }}")
 
+@contextlib.contextmanager
+def half_open(server: Node, phone: Phone) -> Iterator[tuple[socket.socket, socket.socket]]:
+    """Gives the server's listener and the phone's end, whose acknowledgements are dropped."""
     with server.socket() as listener, phone.socket() as near:
         listener.bind((SERVER, 443))
         listener.listen()
-        acknowledge("drop")
-        near.settimeout(10)
+        listener.settimeout(30)
+        acknowledge(phone, "drop")
+        near.settimeout(30)
         near.connect((SERVER, 443))
+        yield listener, near
+
+
+def test_a_border_knows_after_its_restart_which_syn_ack_it_sent(net: Network) -> None:
+    district = Providers(net)
+    phone, server, border = district.start(), district.server, district.borders[0]
+    with half_open(server, phone) as (_, near):
         border.stop()
         net.start(border)
         district.wait_for_exit(phone, border)
         frames = Capture(server, border.name)
-        acknowledge("tcp ackseq set tcp ackseq ^ 0x40000000")  # as if it had taken another border's
+        acknowledge(phone, "tcp ackseq set tcp ackseq ^ 0x40000000")  # as if it had taken another border's
         near.send(b"by the wrong border")
         wait_for("a refusal", lambda: district.lamps[0].number("exits.refusals"))
         assert not frames.received(b"by the wrong border")
+
+
+def test_a_download_that_begins_as_its_borders_next_daemon_takes_over_goes_on(net: Network) -> None:
+    district = Providers(net, link_kbps=1000000)
+    phone, server, border = district.start(), district.server, district.borders[0]
+    for other in district.borders[1:]:  # so that new connections stay with the one that restarts
+        net.cut_off(other)
+        other.kill()
+    wait_for("them to be missed", lambda: int(district.lamps[0].ctl("status")["routers"]) == 4)
+    border.stop()
+    # It polls for each answer of the last daemon's programs.
+    calls = border.folder / "calls"
+    border.program = ["strace", "-D", "-o", calls, "-etrace=sendto,poll,ppoll",
+                      "-einject=poll,ppoll:delay_exit=150ms", *border.program]
+    border.start()
+    wait_for("its return", lambda: int(border.ctl("status")["routers"]) == 4)
+    with half_open(server, phone) as (listener, near):
+        wait_for("a question of a gate's length",
+                 lambda: " = 26\n" in calls.read_text() or "\nready\n" in border.daemon.output())
+        acknowledge(phone, "accept")
+        near.send(b"?")
+        with listener.accept()[0] as far, near.makefile("rb") as download:
+            far.settimeout(30)
+            assert far.recv(1) == b"?"
+            for _ in range(20):
+                far.sendall(bytes(10000))
+                assert len(download.read(10000)) == 10000
+            net.settle(border)
+            near.send(b"!")
+            assert far.recv(1) == b"!"
 
 
 def test_more_connections_than_a_set_holds_outlive_their_router(net: Network) -> None:

@@ -24,6 +24,10 @@ std::vector<Ipv4> owners_in(const Fd& map) {
   return found;
 }
 
+bpf::ConnectionKey key_of(const TcpConnection& connection) {
+  return {connection.phone.value, connection.ends.peer.value, connection.ends.ports};
+}
+
 // Gives how many it made.
 size_t run_editor(const Fd& program, std::span<const bpf::Edit> edits) {
   Buffer frame(ETH_HLEN + edits.size_bytes());
@@ -46,11 +50,12 @@ KernelFlows::KernelFlows(Programs& programs, const std::optional<Preserved>& las
   add_last_flows();
 }
 
-void KernelFlows::catch_up_with_last_flows() {
+KernelFlows::Gates KernelFlows::catch_up_with_last_flows() {
   add_last_flows();
-  if (last_ && let_out_for_) take_last_gates(*let_out_for_);
+  Gates gates = last_ && let_out_for_ ? read_last_gates(*let_out_for_) : Gates();
   last_.reset();
   last_hosted_ = {};
+  return gates;
 }
 
 void KernelFlows::add_last_flows() {
@@ -71,13 +76,24 @@ void KernelFlows::add_last_flows() {
   }
 }
 
-void KernelFlows::take_last_gates(const Pool& pool) try {
-  for (const auto& [phone, ends] : read_handshakes(pool, 2 * size_t{bpf::kGates})) {
-    const bpf::ConnectionKey key{phone.value, ends.peer.value, ends.ports};
-    if (const auto gate = last_.value().gate_of(key)) put_entry(programs_.gates(), &key, &*gate);
+KernelFlows::Gates KernelFlows::read_last_gates(const Pool& pool) try {
+  Gates gates;
+  for (const TcpConnection& connection : read_handshakes(pool, 2 * size_t{bpf::kGates})) {
+    if (const auto gate = last_.value().gate_of(key_of(connection))) gates.emplace_back(connection, *gate);
   }
+  return gates;
 } catch (const std::system_error& error) {
   log("cannot list the connections that are opening: {}", error.what());
+  return {};
+}
+
+// A gate that the last programs have opened since it was read would shut a download out.
+void KernelFlows::keep_gates(const Gates& gates) {
+  for (const auto& [connection, gate] : gates) {
+    const bpf::ConnectionKey key = key_of(connection);
+    if (tracking(connection).value_or(NatState::open) != NatState::open)
+      put_entry(programs_.gates(), &key, &gate, BPF_NOEXIST);
+  }
 }
 
 // Without them, only a flow whose router has lost it too is harmed.

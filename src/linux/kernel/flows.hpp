@@ -24,17 +24,21 @@ class KernelFlows : public bpf::FlowStore {
   void let_out_tracked_flows(const Pool& pool);
 
  protected:
+  using Gates = std::vector<std::pair<TcpConnection, bpf::Gate>>;
+
   // After a graceful restart, it begins with the last daemon's hosted flows.
   KernelFlows(Programs& programs, const std::optional<Preserved>& last);
   // Adds what that daemon's programs have recorded since. Call it just before they are replaced.
-  void catch_up_with_last_flows();
+  // Gives their gates, which are to be kept just after that.
+  Gates catch_up_with_last_flows();
+  void keep_gates(const Gates& gates);
 
  private:
   bool read(bpf::Shelf shelf, bpf::PageKey key, void* page) final;
   bool edit(std::span<const bpf::Edit> edits) final;
   __u64 flow_clock() const final;
   void add_last_flows();
-  void take_last_gates(const Pool& pool);
+  Gates read_last_gates(const Pool& pool);
   void erase(bpf::Shelf shelf, bpf::PageKey key);
 
   Programs& programs_;

@@ -107,10 +107,11 @@ void KernelForwarding::take_over() {
   if (std::exchange(taken_over_, true)) return;
   parts_.restart_file.take_over();
   parts_.next_hops.presume({});
-  catch_up_with_last_flows();
+  const Gates gates = catch_up_with_last_flows();
   parts_.filters.take_over(parts_.netlink);
   publish(parts_.programs.tables().in_charge, 1);
   parts_.routes.take_over();
+  keep_gates(gates);
 }
 
 void KernelForwarding::pace(const NextHop& to, uint32_t ns_per_byte) {
