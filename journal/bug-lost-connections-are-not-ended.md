@@ -38,8 +38,20 @@ These were found by reading, by models.
 **Cost.** 3 kB of the kernel's memory for each page of a phone with TCP in IPv6, a lookup for each such segment, 29 bytes of a handover for each connection, and a receipt for each page.
 A router of 0.5.0 sends no receipt, and so gets those pages five times.
 
+## Two waits that began again
+
+| Found by | Cause | Fix | Test |
+|---|---|---|---|
+| The explorer, at a merge that followed a restart | The borders are asked again when more come into reach. Their word carries no wait, which was taken for a wait of zero. | Word of the exit that a flow already has leaves its wait alone. | `borders-word-begins-no-wait` |
+| The phones tester (a model), at each ARP request or roam of a UDP listener | [To spare slow routers](late-daemons-in-a-storm.md#a-third-attempt-probes-were-most-of-it), only a phone that had sent since the wait began was probed. Any other seemed to have been away. | A flow that was in use 5 s before counts too. | `HasThePhoneProbedForAStreamThatCameUntilItsExitWasLost` |
+
+The first guess was to date the wait by when the border last saw the flow. That changed nothing, since it lets packets out to a silent provider too.
+The probes' cost was within the noise: four small storms broke `roam_reached` 299 times before, and 319 after. A flow that was idle for longer still begins its wait again, as in 0.5.0.
+
 ## Still open
 
+- **A restart of the phone's router** (the phones tester, a model). The kernel's set says that a flow waits, but not since when, so the reset comes up to 35 s late.
+- **An absence while any border is off** (the explorer). The phone cannot have used an exit that stayed in this router's reach. But a departed phone's waits are not reviewed, so to keep them could end a connection whose provider was back meanwhile.
 - **A listener whose ends no router in reach has.** The tester who kept the record (a model) saw some 70 such hangs in three recordings, and 0.5.0 has them too. Either its router lost power with its border,
   or it walked across a split. No fix was tried. Borders could copy the ends of lasting connections to each other, as they do calls, but they keep only fingerprints, and connections are far more numerous.
 - **Prods that miss.** A tester (a model) found that the four for an untranslated connection are spent though the phone is away, and that a new daemon cannot tell that a border rebooted before it started.

@@ -6,6 +6,8 @@ namespace {
 
 constexpr Duration kCallOutEvery = 1s;
 constexpr Duration kLongerThanRestart = 5s;
+// A stream to a phone that only listens stops this long before its wait begins, at most.
+constexpr Duration kLossIsNoticed = 5s;
 // A border refuses a segment only if it had one before, some two seconds earlier.
 constexpr Duration kProdEvery = 1200ms;
 constexpr Duration kLongestProdPause = 30s;
@@ -51,7 +53,7 @@ void Exits::call_out(Guest& guest) {
     waits = true;
     const Duration waited = guest.waits.waited(flow.fingerprint, context_.now);
     // Most datagram flows are over long before they lapse, and a lost border leaves some to every phone.
-    hangs = hangs || flow.tcp() || flow.idle <= waited;
+    hangs = hangs || flow.tcp() || flow.idle <= waited + kLossIsNoticed;
     // The exit that it waits for is only a hint.
     if (flow.ends && !flow.closing && waited >= kLongerThanRestart)
       inquests_.open({guest.address, *flow.ends});

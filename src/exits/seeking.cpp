@@ -92,10 +92,16 @@ void Exits::take_copies(Guest& guest, std::vector<Flow>& flows) {
 void Exits::on_let_out(ExitId border, const LetOut::Phone& phone, std::span<const Call> calls) {
   Guest& guest = guests_.at(phone.address);
   note_calls(guest, calls);
+  std::vector<Flow> known;
+  if (guest.waits.any()) known = forwarding_.flows(FlowSide::hosted, guest.address);
   std::vector<ToldFlow> news;
   for (ToldFlow& flow : heard(phone.flows)) {
     if (forwarding_.is_anothers(flow, guest.phone)) continue;
     flow.exit = border;
+    // A border knows of no wait, so word of the exit that a flow already waits for begins none afresh.
+    const Flow* ours = find(known, flow.fingerprint);
+    if (ours != nullptr && ours->exit == border)
+      flow.waited = guest.waits.waited(flow.fingerprint, context_.now);
     const bool may_have_moved =
         flow.overflow() || (flow.opening && flow.idle > kHandshake) || (!flow.tcp() && flow.idle > kLately);
     if ((may_have_moved || guest.complete) && guest.stale.size() < kMostFlows) {

@@ -239,6 +239,14 @@ TEST_F(Waiting, HasNoPhoneProbedForADatagramFlowThatIsNotInUse) {
   EXPECT_GE(probes_, 2);
 }
 
+TEST_F(Waiting, HasThePhoneProbedForAStreamThatCameUntilItsExitWasLost) {
+  say(0, Upstream::down);
+  Flow& stream = net_.host(kLamp).every_phones_flows.emplace_back(Flow{kCall, west_, 3s, State::waiting});
+  start_exits().on_arrived({kAddress, kPhone});
+  for (int second = 0; second < 10; ++second, stream.idle += 1s) net_.run(1s);
+  EXPECT_GE(probes_, 9);
+}
+
 TEST_F(Waiting, ARefusedConnectionIsResetInTimeThoughItsPhoneRoamsAndABorderIsOff) {
   exits::Exits& exits = start_exits();
   net_.kill(0);
