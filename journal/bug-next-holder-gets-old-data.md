@@ -20,9 +20,12 @@ It spares none if any flow began earlier than that and after the lease's end, si
 **With the daemon stopped** nothing is deleted. So the programs know when each lease runs out, and with no daemon let nothing in after that. It costs a border 1 MB for a /14. A restart that takes over half a lease's length now loses that phone's answers.
 An address that changes hands sooner, at a merge, is still not noticed until the daemon starts.
 
+The phones tester (a model) found that this failed while packets still came for the last holder. The sweep was put off by moving the lease's end, so a border whose daemon then stopped stayed open for up to a minute.
+Such an end is now marked as past (`test_a_stream_for_the_last_holder_keeps_no_stopped_border_open`). So that address's next holder gets no answers while the daemon is stopped.
+
 **After a run of 0.5.0** the file was out of date, and the next update ended the present holders' connections. The file now says until when it was kept, and is emptied if a daemon ran later.
 
-**Tests.** Five in `test_tracking.py`.
+**Tests.** Those of next holders in `test_tracking.py`.
 
 **Still open: a renewal beyond a small split.** The audit lost one packet at a border, 0.2 s after a claim had run out there. Its phone had renewed at the one router that was cut off, and come back.
 One router in 21 is no split to the border, and the phone had no flow through it, so the address was withheld and swept. The first guess was that its route had been withdrawn, which the simulator did not show.

@@ -73,6 +73,11 @@ void Tracking::set_end(Ipv4 address, Time end) {
   publish(programs_.lease_ends()[pool_.index(address)], second_of(end));
 }
 
+// Without a daemon the address stays closed meanwhile, since it may have a new holder by then.
+void Tracking::put_off_sweep(Time now, Ipv4 address) {
+  publish(programs_.lease_ends()[pool_.index(address)], bpf::kLeaseIsOver | second_of(now + quiet_));
+}
+
 // Their leases may have run out while no daemon ran.
 void Tracking::recall_holders() {
   using Page = std::array<Holder, 512>;
@@ -81,7 +86,7 @@ void Tracking::recall_holders() {
     if (pread(file_.get(), &page, sizeof page, place_of(pool_.at(first))) <= 0) return;
     for (uint32_t i = 0; i < page.size() && first + i < pool_.size(); ++i) {
       if (page[i].tag == 0) continue;
-      set_end(pool_.at(first + i), now() + quiet_);
+      put_off_sweep(now(), pool_.at(first + i));
       in_doubt_.try_emplace(pool_.at(first + i));
     }
   }
@@ -205,14 +210,14 @@ void Tracking::find_lapses(Time now, const Router& router) {
   const uint32_t second = second_of(now);
   int left = std::min<int>(kReviewedAtOnce, bpf::kWithheld - changing_hands_.size());
   for (uint32_t index = 0; index < ends.size() && left > 0; ++index) {
-    if (ends[index] == 0 || ends[index] > second) continue;
+    if (ends[index] == 0 || (ends[index] & ~bpf::kLeaseIsOver) > second) continue;
     --left;
     const Ipv4 address = pool_.at(index);
     if (date_lease(now, router, address)) continue;
     const auto in_use = [&](const Flow& flow) { return flow.idle < quiet_; };
     if (now < unsettled_until_ ||
         std::ranges::any_of(forwarding_.flows(FlowSide::let_out, address), in_use)) {
-      set_end(address, now + quiet_);
+      put_off_sweep(now, address);
       overdue_.watch(now, address);
     } else {
       publish(ends[index], 0);

@@ -51,6 +51,7 @@ class Tracking {
 
   off_t place_of(Ipv4 address) const;
   void set_end(Ipv4 address, Time end);
+  void put_off_sweep(Time now, Ipv4 address);
   void recall_holders();
   // False if the address has no running lease.
   bool date_lease(Time now, const Router& router, Ipv4 address);

@@ -53,10 +53,13 @@ void Uplink::configure(const Settings& settings, BorderPolicy policy, UplinkChec
 void Uplink::follow(const Interfaces& interfaces) {
   if (const std::set<Prefix>& addresses = interfaces.surroundings().uplink_addresses;
       addresses != surroundings_.uplink_addresses) {
-    const auto is_successor = [&](const Prefix& each) {
-      return !is_private(each) && !tracking_.has_translated_to(each.ipv4());
-    };
-    readdressed_ = std::ranges::any_of(addresses, is_successor) ? Time::min() : now();
+    // A DHCP client may add the new address just before it removes the old one.
+    const bool same_change = now() < std::exchange(readdressed_, now()) + 1s;
+    std::set<Prefix> successors = addresses;
+    std::erase_if(successors, [&](const Prefix& each) {
+      return tracking_.has_translated_to(each.ipv4()) && !(same_change && successors_.contains(each));
+    });
+    successors_ = std::move(successors);
   }
   surroundings_ = interfaces.surroundings();
   update_firewall();
@@ -133,11 +136,14 @@ Time Uplink::poll(Time now) {
   return due;
 }
 
-// An address that has gone may come back, unless another public one has, the uplink works without it, or
-// connections have given up.
+// An address that has gone may come back, unless a new one has taken its place, or connections have given up.
+// A private one may be only for the modem's page, so the uplink must work with it.
 bool Uplink::addresses_are_final(Time now) const {
-  return !surroundings_.uplink_addresses.empty() &&
-         (families_.front().proved > readdressed_ + 1s || now > readdressed_ + 35s);
+  const auto takes_its_place = [&](const Prefix& each) {
+    return !is_private(each) || families_.front().proved > readdressed_ + 1s;
+  };
+  return std::ranges::any_of(successors_, takes_its_place) ||
+         (!surroundings_.uplink_addresses.empty() && now > readdressed_ + 35s);
 }
 
 // With only the exits that the firewall lets phones take.

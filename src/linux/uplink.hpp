@@ -95,6 +95,7 @@ class Uplink {
   int link_ = 0;                  // 0 while it is down or gone
   std::vector<Family> families_;  // IPv4 first
   Time readdressed_;
+  std::set<Prefix> successors_;       // the uplink's addresses that were new then
   std::vector<ExitId> ipv6_borders_;  // the others, best first
   std::set<ExitId> proved_in_ipv6_;   // of the borders that are listed
   Upstreams told_;

@@ -122,13 +122,19 @@ def test_a_phone_that_only_listens_is_told_of_a_lost_translation(
             near.recv(1)
 
 
+@contextlib.contextmanager
+def listener(net: Network, address: str) -> Iterator[tuple[Providers, Phone, socket.socket, socket.socket]]:
+    district = Providers(net)
+    phone = district.start()
+    near, far = connect(district.server, address, phone)
+    with near, far:
+        yield district, phone, near, far
+
+
 @pytest.mark.long
 @open_bug("only its router and its border knew the connection's ends")
 def test_a_listener_is_told_though_its_router_lost_power_with_its_border(net: Network) -> None:
-    district = Providers(net)
-    phone = district.start()
-    near, far = connect(district.server, SERVER, phone)
-    with near, far:
+    with listener(net, SERVER) as (district, phone, near, _):
         for router in [district.lamps[0], district.borders[0]]:
             lose_power(router)
         phone.wait_to_ping(SERVER)
@@ -157,10 +163,7 @@ def test_a_listener_that_has_roamed_is_told_that_the_only_border_has_rebooted(ne
 @contextlib.contextmanager
 def listener_in_ipv6(net: Network) -> Iterator[tuple[Router, socket.socket, socket.socket]]:
     """Gives its border and its two ends, after a roam and a restart of its new router."""
-    district = Providers(net)
-    phone = district.start()
-    near, far = connect(district.server, SERVER6, phone)
-    with near, far:
+    with listener(net, SERVER6) as (district, phone, near, far):
         time.sleep(3)  # as above
         phone.roam(district.lamps[1])
         district.wait_for_exit(phone, district.borders[1])
@@ -189,10 +192,7 @@ def test_a_listener_in_ipv6_goes_on_after_its_border_has_lost_power(net: Network
 @pytest.mark.long
 @open_bug("its prods are spent in five seconds, answered or not")
 def test_a_listener_in_ipv6_goes_on_though_it_was_away_when_its_border_lost_power(net: Network) -> None:
-    district = Providers(net)
-    phone = district.start()
-    near, far = connect(district.server, SERVER6, phone)
-    with near, far:
+    with listener(net, SERVER6) as (district, phone, near, far):
         phone.run("nft -f -", stdin=DEAF_TO_TCP)
         lose_power(district.borders[2])
         phone.wait_to_ping(SERVER6)
@@ -203,6 +203,7 @@ def test_a_listener_in_ipv6_goes_on_though_it_was_away_when_its_border_lost_powe
             assert select.select([near], [], [], 40)[0]
 
 
+@pytest.mark.long
 def test_an_uplink_that_loses_one_address_keeps_the_connections_of_another(net: Network) -> None:
     district = Providers(net)
     border, other_server = district.borders[0], "203.0.113.2"
@@ -217,7 +218,7 @@ def test_an_uplink_that_loses_one_address_keeps_the_connections_of_another(net: 
     with kept, kept_far, lost, lost_far:
         district.server.run("ip route add blackhole 203.0.113.1")
         border.run(f"ip address del 203.0.113.1 peer {other_server} dev wan0")
-        lost.settimeout(15)
+        lost.settimeout(60)  # The address is awaited for 35 s.
         with pytest.raises(ConnectionResetError):
             lost.send(b"?")
             lost.recv(1)

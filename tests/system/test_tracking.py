@@ -1,20 +1,22 @@
 """A border tracks a connection for as long as its two addresses last, and no longer."""
 
+import concurrent.futures
 import contextlib
 import socket
+import time
 from pathlib import Path
 from typing import Iterator
 
 import pytest
 
-from rig import Capture, Network, Node, Router, holds_for, wait_for
+from rig import Capture, Network, Node, Phone, Router, holds_for, wait_for
 from rig.border import SERVER, SERVER6, wait_for_state
 from rig.providers import Call, connect
 from rig.router import BUILD
 from rig.waiting import repeating
 from test_beside_other_settings import ip
 from test_border import PUBLIC
-from test_border_firewall import on_both_kernels, online_phone
+from test_border_firewall import on_both_kernels, online_phone, source_seen
 from test_guards_fail_closed import district, heard
 from test_guards_without_daemon import bridge_uplink
 from test_update_from_last_release import OLD
@@ -48,8 +50,47 @@ def test_a_connection_outlasts_the_loss_and_return_of_the_uplinks_address(net: N
         assert near.recv(9) == b"news"
 
 
+def test_a_second_public_address_may_be_gone_for_a_while(net: Network) -> None:
+    server, border, lamp = district(net)
+    ip(border, "address add 192.0.2.16 dev wan0")
+    ip(server, f"route add 192.0.2.16 via {PUBLIC}")
+    border.nft("table ip own { chain out { type nat hook postrouting priority srcnat;"
+               " oifname wan0 ip protocol 6 snat to 192.0.2.16; }; }")
+    phone = online_phone(net, border, lamp)
+
+    def go_on(seconds: float) -> None:
+        holds_for("the other address works",
+                  lambda: wait_for("a datagram", lambda: source_seen(phone, server, SERVER)) == PUBLIC, seconds)
+
+    near, far = connect(server, SERVER, phone)
+    with near, far:
+        go_on(1)  # or that one would be new, and pass for its successor
+        ip(border, "address delete 192.0.2.16/32 dev wan0")
+        go_on(15)
+        ip(border, "address add 192.0.2.16 dev wan0")
+        far.send(b"news")
+        assert near.recv(9) == b"news"
+
+
+@pytest.mark.parametrize("network", ["192.0.2", "192.168.100"], ids=["public", "private"])
+def test_translations_end_at_once_with_an_address_that_is_replaced(net: Network, network: str) -> None:
+    """The new one is added first, as OpenWrt does it."""
+    server, border, lamp = district(net)
+    old, new = (f"{network}.{number} peer {SERVER} dev wan0" for number in [7, 8])
+    ip(server, f"route add {network}.0/24 dev eth0")
+    border.sysctl("net.ipv4.conf.wan0.promote_secondaries", 1)
+    ip(border, "-4 address flush dev wan0", f"address add {old}", f"route add default via {SERVER}")
+    phone = online_phone(net, border, lamp)
+    with phone.socket(kind=socket.SOCK_DGRAM) as near, server.socket(kind=socket.SOCK_DGRAM) as far:
+        far.bind((SERVER, 0))
+        wait_for("the call", lambda: seen_as(near, far)[0] == f"{network}.7")
+        border.run("ip -batch -", stdin=f"address add {new}\naddress delete {old}\n")
+        wait_for("the new address", lambda: seen_as(near, far)[0] == f"{network}.8")
+
+
 @contextlib.contextmanager
-def news_after_a_blink(net: Network, first: Path, loss: str = "-4 address flush dev wan0") -> Iterator[Capture]:
+def news_after_a_blink(net: Network, first: Path, loss: str = "-4 address flush dev wan0",
+                       seen: bool = True) -> Iterator[Capture]:
     """The connection begins once the daemon of the `first` build has stopped."""
     server, border, lamp = district(net)
     ip(server, f"address add {WEB} dev lo")
@@ -71,9 +112,11 @@ def news_after_a_blink(net: Network, first: Path, loss: str = "-4 address flush 
         wait_for_state(border)
         far.send(b"old")
         assert near.recv(9) == b"old"
-        ip(border, loss)
-        border.daemon.wait_for_output("has failed for IPv4")
-        ip(border, "-4 address flush dev wan0", "link set wan0 up", *configure)
+        with contextlib.nullcontext() if seen else border.paused():
+            ip(border, loss)
+            if seen:
+                border.daemon.wait_for_output("has failed for IPv4")
+            ip(border, "-4 address flush dev wan0", "link set wan0 up", *configure)
         phone.wait_to_ping(WEB)
         frames = Capture(phone)
         far.send(b"news")
@@ -90,7 +133,7 @@ def test_a_connection_that_began_while_no_daemon_ran_outlasts_a_blink_of_the_upl
 def test_a_connection_that_began_under_the_last_release_outlasts_a_blink_of_the_uplink(
         net: Network, loss: str) -> None:
     with news_after_a_blink(net, OLD, loss) as frames:
-        wait_for("the news", lambda: frames.received(b"news"), 3)
+        wait_for("the news", lambda: frames.received(b"news"))
 
 
 @pytest.mark.radio  # since the newest kernels have no such limit
@@ -200,12 +243,16 @@ def test_an_address_that_changed_hands_under_the_last_release_keeps_its_connecti
         assert near.recv(9) == b"news"
 
 
-@pytest.mark.long
-def test_a_next_holder_keeps_its_first_connection_though_packets_still_came_for_the_last(net: Network) -> None:
-    server, border, lamp = district(net, lease_s=16)
-    first = online_phone(net, border, lamp)
+def let_lease_end(phone: Phone, border: Router, lamp: Router, free_s: float) -> None:
+    phone.leave()
+    wait_for("the lease to end", lambda: not any(router.ctl("leases") for router in [border, lamp]), 120)
+    holds_for("the address is free", lambda: not border.ctl("leases"), free_s)
+
+
+@contextlib.contextmanager
+def streaming_to(phone: Phone, server: Node) -> Iterator[None]:
     sender = server.socket(kind=socket.SOCK_DGRAM)
-    with contextlib.closing(Call(server, SERVER, first)) as call, sender:
+    with contextlib.closing(Call(server, SERVER, phone)) as call, sender:
         own, public = call.far.getsockname(), call.far.getpeername()
         call.far.close()  # a connected socket would stop at an ICMP error
         sender.bind(own)
@@ -214,40 +261,56 @@ def test_a_next_holder_keeps_its_first_connection_though_packets_still_came_for_
             sender.sendto(b"for the first", public)
 
         with repeating(send, 0.2):
-            first.leave()
-            wait_for("the lease to end", lambda: not any(each.ctl("leases") for each in [border, lamp]), 120)
-            holds_for("the address is free", lambda: not border.ctl("leases"), 2)
-            second = net.phone("second", lamp)
-            with border.paused():
-                second.claim(first.address, lamp)
-                assert second.lease(renew=True, wish=first.address) == first.address
-                near, far = connect(server, SERVER, second)
-            with near, far:
-                wait_for("the border to know", lambda: bool(border.ctl("leases")))
-                second.wait_to_ping(SERVER)
-                frames = Capture(second)
-                far.send(b"news")
-                assert near.recv(9) == b"news"
-                holds_for("nothing else arrives", lambda: not frames.received(b"for the first"), 1)
+            yield
+
+
+def keeps_its_first_connection(second: Phone, address: str, server: Node, border: Router, lamp: Router) -> None:
+    """It opens before the border knows of the lease, unless the pause grows so long that the border closes."""
+    with concurrent.futures.ThreadPoolExecutor() as threads, border.paused():
+        second.claim(address, lamp)
+        assert second.lease(renew=True, wish=address) == address
+        opening = threads.submit(connect, server, SERVER, second)
+        concurrent.futures.wait([opening], 1)
+    near, far = opening.result()
+    with near, far:
+        wait_for("the border to know", lambda: bool(border.ctl("leases")))
+        second.wait_to_ping(SERVER)
+        far.send(b"news")
+        assert near.recv(9) == b"news"
+
+
+@pytest.mark.long
+def test_a_next_holder_keeps_its_first_connection_though_packets_still_came_for_the_last(net: Network) -> None:
+    server, border, lamp = district(net, lease_s=16)
+    first = online_phone(net, border, lamp)
+    with streaming_to(first, server):
+        let_lease_end(first, border, lamp, 2)
+        second = net.phone("second", lamp)
+        keeps_its_first_connection(second, first.address, server, border, lamp)
+        frames = Capture(second)
+        holds_for("nothing else arrives", lambda: not frames.received(b"for the first"), 1)
 
 
 @pytest.mark.long
 def test_a_next_holders_connection_is_kept_though_it_opens_before_the_border_knows(net: Network) -> None:
     server, border, lamp = district(net, lease_s=16)
     first = online_phone(net, border, lamp)
-    first.leave()
-    wait_for("the lease to end", lambda: not any(router.ctl("leases") for router in [border, lamp]), 120)
-    holds_for("the address is free", lambda: not border.ctl("leases"), 5)
-    second = net.phone("second", lamp)
-    with border.paused():
+    let_lease_end(first, border, lamp, 5)
+    keeps_its_first_connection(net.phone("second", lamp), first.address, server, border, lamp)
+
+
+@pytest.mark.long
+def test_a_stream_for_the_last_holder_keeps_no_stopped_border_open(net: Network) -> None:
+    server, border, lamp = district(net, lease_s=48)
+    first = online_phone(net, border, lamp)
+    with streaming_to(first, server):
+        let_lease_end(first, border, lamp, 2)
+        border.stop()
+        time.sleep(2)  # by which its kernel misses the daemon
+        second = net.phone("second", lamp)
         second.claim(first.address, lamp)
-        assert second.lease(renew=True, wish=first.address) == first.address
-        near, far = connect(server, SERVER, second)
-    with near, far:
-        wait_for("the border to know", lambda: bool(border.ctl("leases")))
-        second.wait_to_ping(SERVER)
-        far.send(b"news")
-        assert near.recv(9) == b"news"
+        frames = Capture(second)
+        holds_for("nothing arrives", lambda: not frames.received(b"for the first"), 2)
 
 
 @pytest.mark.radio  # since the table's size is the machine's

@@ -104,7 +104,7 @@ INLINE bool may_have_changed_hands(__u32 index) {
   const __u32 key = index / 2;
   const __u32* ends = lookup<__u32>(&lease_ends, &key);
   const __u32 end = ends != nullptr ? ends[index % 2] : 0;
-  return end != 0 && end <= current_second();
+  return end >= kLeaseIsOver || (end != 0 && end <= current_second());
 }
 
 // `to` is the destination's place in the pool.

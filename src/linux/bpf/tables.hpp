@@ -36,6 +36,8 @@ inline constexpr __u32 kLongestCopy = 9000;  // what the daemon can read in one 
 inline constexpr __u32 kRecentExits = 512;
 inline constexpr __u32 kBans = 8192;
 inline constexpr __u32 kWithheld = 4096;
+// In `lease_ends`, beside the second at which the daemon will look at that address again.
+constexpr __u32 kLeaseIsOver = 1U << 31;
 inline constexpr __u32 kPrefixes = 1 << 21;
 inline constexpr __u16 kBabelPort = 6696;
 // What phones leave free of a mesh link's MTU. An exit takes 8 bytes of it, and a detour 24.
