@@ -9,6 +9,8 @@
 **Not chosen.** Replacing them at the update: a packet that came between an entry's removal and its return would draw a reset, with no fault at all.
 
 **Cost.** 32 bytes for each such connection, and another walk of the table every 40 s until the last has ended. One that ended in the last 80 s is put back too.
-Nothing is put back if the uplink returns before the daemon has seen it go.
+
+**Still open** (shown by the phones tester, a model). Nothing is put back if the uplink returns before a check has seen it go, as when a DHCP client's script flushes the address and adds it again.
+To act on the kernel's notice would save only idle connections, since a busy one draws its reset first. That was not tried.
 
 **Test.** `test_a_connection_that_began_under_the_last_release_outlasts_a_blink_of_the_uplink`.

@@ -213,3 +213,8 @@ A model traced these.
 | `--conflicts` 7100522 | A phone has no IPv6 for 2 s at a cut-off router. | Known: `phone-on-credit-with-an-old-prefix`. That router knows only its earlier lease, whose prefix runs out before the next renewal. It holds without that lease. |
 | `--delays` 7101278 | A lease ran out at a router that was 40 times slower, with 400 phones on leases of 10 s. | It holds now, as does the scenario that this seed drew then, on 13 seeds. Which change mended it was not traced. |
 | 9000854, 9000961, 9001414 | A router "is ready without" a lease. | The lab's fault. A daemon became ready as it was exiting, with its table, and the check took that for the next daemon's word. It now skips the second in which either may speak, and no daemon is ready so soon (`found-daemon-is-ready-as-it-exits`). |
+| `--exits` 8201577 | The same, and a connection is ended late. | [Fixed](bug-lost-connections-are-not-ended.md#two-waits-that-began-again). Both were shrunk into one file, so its name now has the check. |
+| `--exits` 8100946 | A connection is ended late. Its provider is dead, and its phone was off the air while another border was dead too. | New: `wait-begins-again-though-its-exit-is-in-reach` |
+| `--exits` 8200633 | A lease is tentative among ten for 3 minutes. | Known: `named-address-while-a-former-owner-counts` and `former-owner-that-knew-its-heir`, by its conditions alone. It holds if the routers had met before, or if the cut comes 14 s after their merge in place of 5. |
+| `--exits` 8201706 | A SYN is never answered. | New: `hint-names-a-dead-border`. `mislead` gave it a dead exit, and no review followed. By reading, a real kernel can do so only to a flow that begins between its phone's review and the choice of the next best exit. |
+| `--exits` 8201777 | With no NAT, a phone has no internet for 39 s. | New: `wiped-router-takes-a-lost-exit-to-translate`. The kernel's flows name a border of which the new daemon has never heard. It holds with the disk kept, and after a power cut. |

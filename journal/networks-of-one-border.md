@@ -27,4 +27,6 @@ The test is `test_a_connection_to_a_network_of_two_borders_keeps_its_exit`.
 **What failed.** The first fix recorded every TCP connection to such a network. A tester (a model) then found untranslated ones that hung for good: both releases move such a flow to the best exit, and no refusal corrects
 that (`test_an_untranslated_connection_to_a_public_network_outlasts_its_borders_restart`). To keep them, the programs would need to know which borders have each network.
 
-**Left.** A caller from the internet has no network that a border could list. Its answers still take the phone's best exit.
+**Left.** If one of two borders loses the network for a moment, the other is its only one. No flow then decides, and that border's refusal reaches the phone (found by the phones tester, a model). Routers would have to remember who had it.
+
+A caller from the internet has no network that a border could list. Its answers still take the phone's best exit.

@@ -1,17 +1,19 @@
 """What borders and guards should do, and do not yet."""
 
+import select
 import socket
+import time
 
 import pytest
 
-from rig import GATEWAY, Network, holds_for, wait_for
+from rig import GATEWAY, Network, wait_for
 from rig.border import SERVER, SERVER6
 from rig.open_bug import open_bug, the_bug
-from rig.providers import connect
-from test_beside_other_settings import ip
-from test_border import PUBLIC
 from test_border_firewall import online_phone, source_seen
+from test_forgotten_connections import listener
 from test_guards_fail_closed import district, heard
+from test_tracking import news_after_a_blink
+from test_update_from_last_release import OLD
 
 IPV6_RECVERR = 25
 
@@ -49,20 +51,21 @@ def test_with_no_way_out_a_question_is_refused(net: Network) -> None:
         wait_for("an error", is_refused, 13)
 
 
-@open_bug("an address is given up once the uplink has worked for a second without it")
-def test_a_second_public_address_may_be_gone_for_a_while(net: Network) -> None:
-    server, border, lamp = district(net)
-    ip(border, "address add 192.0.2.16 dev wan0")
-    ip(server, f"route add 192.0.2.16 via {PUBLIC}")
-    border.nft("table ip own { chain out { type nat hook postrouting priority srcnat;"
-               " oifname wan0 ip protocol 6 snat to 192.0.2.16; }; }")
-    phone = online_phone(net, border, lamp)
-    near, far = connect(server, SERVER, phone)
-    with near, far:
-        ip(border, "address delete 192.0.2.16/32 dev wan0")
-        holds_for("the other address works",
-                  lambda: wait_for("a datagram", lambda: source_seen(phone, server, SERVER)) == PUBLIC, 15)
-        ip(border, "address add 192.0.2.16 dev wan0")
-        far.send(b"news")
+@pytest.mark.skipif(not (OLD / "tidemeshd").exists(), reason="tests/last-release has not built it")
+@open_bug("its translation is put back only if a check finds the uplink down")
+def test_a_connection_of_the_last_release_outlasts_a_blink_between_two_checks(net: Network) -> None:
+    with news_after_a_blink(net, OLD, seen=False) as frames, the_bug():
+        wait_for("the news", lambda: frames.received(b"news"), 3)
+
+
+@pytest.mark.long
+@open_bug("only the daemon knew since when it has waited")
+def test_a_lost_connection_is_ended_in_time_though_its_router_restarts(net: Network) -> None:
+    with listener(net, SERVER) as (district, _, near, _far):
+        district.borders[0].kill()
+        net.cut_off(district.borders[0])
+        time.sleep(15)  # of its 40
+        district.lamps[0].stop()
+        district.lamps[0].start()
         with the_bug():
-            assert heard(near, 10) and not near.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+            assert select.select([near], [], [], 27)[0]

@@ -84,33 +84,54 @@ def test_an_untranslated_connection_to_a_public_network_outlasts_its_borders_res
         download.wait_for_progress("the restart")
 
 
+class TwoOffices:
+    """Two borders of three have a network with the same addresses, and the first is chosen for it."""
+
+    def __init__(self, net: Network, address: str) -> None:
+        self.district, self.address = Providers(net), address
+        self.first, self.second = self.district.borders[:2]
+        self.office, self.twin = add_office(net, self.first), add_office(net, self.second, "twin")
+        for border in [self.first, self.second]:
+            border.settings.update(open_prefixes=["192.168.7.0/24", "fd00:7::/64"])
+        self.second.settings.update(uplink_preference=50)
+        net.start(*self.district.routers)
+        self.phone = net.phone("phone", self.district.lamps[0])
+        self.phone.lease(renew=True)
+        self.phone.address6()
+        self.wait_to_reach(self.office)
+
+    def wait_to_reach(self, host: Node) -> None:
+        def reaches() -> bool:
+            with contextlib.suppress(OSError):
+                for end in connect(host, self.address, self.phone):
+                    end.close()
+                return True
+            return False
+
+        wait_for(f"new connections to reach {host.name}", reaches)
+
+
 @pytest.mark.parametrize("address", [OFFICE, pytest.param(OFFICE6, marks=open_bug("it is in no set"))])
 def test_a_connection_to_a_network_of_two_borders_keeps_its_exit(net: Network, address: str) -> None:
-    district = Providers(net)
-    first, second = district.borders[:2]
-    office, twin = add_office(net, first), add_office(net, second, "twin")
-    for border in [first, second]:
-        border.settings.update(open_prefixes=["192.168.7.0/24", "fd00:7::/64"])
-    second.settings.update(uplink_preference=50)
-    net.start(*district.routers)
-    phone = net.phone("phone", district.lamps[0])
-    phone.lease(renew=True)
-    phone.address6()
-
-    def reaches(host: Node) -> bool:
-        with contextlib.suppress(OSError):
-            for end in connect(host, address, phone):
-                end.close()
-            return True
-        return False
-
-    wait_for("the first border's network", lambda: reaches(office))
-    near, far = connect(office, address, phone)
+    two = TwoOffices(net, address)
+    near, far = connect(two.office, address, two.phone)
     with near, far:
-        second.reload(uplink_preference=200)
-        wait_for("the second border's network", lambda: reaches(twin))
-        for router in [second, district.lamps[2], district.lamps[0]]:
+        two.second.reload(uplink_preference=200)
+        two.wait_to_reach(two.twin)
+        for router in [two.second, two.district.lamps[2], two.district.lamps[0]]:
             near.send(b"?")
             with the_bug():
                 assert select.select([near, far], [], [], 10)[0] == [far] and far.recv(1)
-            phone.roam(router)
+            two.phone.roam(router)
+
+
+@open_bug("with one border left for the network, no flow decides the exit")
+def test_a_connection_to_a_network_of_two_borders_waits_while_its_own_lacks_it(net: Network) -> None:
+    two = TwoOffices(net, OFFICE)
+    near, far = connect(two.office, OFFICE, two.phone)
+    with near, far:
+        two.first.run("ip link set lan0 down")
+        two.wait_to_reach(two.twin)
+        near.send(b"?")
+        with the_bug():
+            assert not select.select([near], [], [], 28)[0]

@@ -6,8 +6,8 @@ from typing import Any, Iterator
 
 import pytest
 
-from rig import Network, Node, Transfer, holds_for, wait_for
-from rig.border import POOL6, SERVER6, add_border
+from rig import POOL, Network, Node, Transfer, holds_for, wait_for
+from rig.border import POOL6, SERVER, SERVER6, add_border
 from rig.open_bug import open_bug, the_bug
 from rig.providers import connect, seen_as
 from rig.waiting import repeating
@@ -135,6 +135,24 @@ def test_an_answer_finds_the_border_that_knows_it(net: Network, bridged: bool, f
         assert not arrivals([Knock(line.server, line.lamp if for_a_router else line.phone, asker[0])])
 
 
+@open_bug("only IPv6 is copied to the other borders")
+def test_untranslated_ipv4_may_come_back_by_another_border(net: Network) -> None:
+    server, border, lamp = district(net)
+    border.settings.update(nat=False)
+    other = add_border(net, server, "other", 3, ipv6=POOL6, nat=False, uplink_preference=50)
+    net.link(other, lamp)
+    ip(server, f"route replace {POOL6} via 2001:db8:ffff::1", f"route add {POOL} via {PUBLIC}")
+    phone = online_phone(net, border, lamp)
+    other.start()
+    net.settle(border, other, lamp)
+    near, far = connect(server, SERVER, phone)
+    with near, far:
+        ip(server, f"route add {phone.address} via 198.51.100.3")
+        far.send(b"news")
+        with the_bug():
+            assert heard(near, 5)
+
+
 def test_a_packets_fragments_stay_together_at_the_narrowest_link(net: Network) -> None:
     line = TwoBorders(net, last_mtu=1280, uplink_check="route")
     with line.flow(line.phone) as (near, far, asker):
@@ -157,7 +175,8 @@ def test_answers_by_another_border_outlast_a_restart_of_the_exit(net: Network) -
             holds_for("answers arrive", lambda: all(arrived), 2)
             line.first.start()
             net.settle(line.first, line.lamp, line.middle, line.last)
-        assert len(arrived) > 20 and all(arrived)
+            wait_for("enough answers", lambda: len(arrived) > 20)
+        assert all(arrived)
 
 
 @pytest.mark.long
