@@ -16,3 +16,17 @@ No trail is followed while another run has a route, or if two unrelated runs wer
 **What the argument leaves open.** A neighbour's word is late by the link's delay, so a loop can last that long. The 3 s assumes that two routers hear of one loss within that time.
 
 **Tests.** The scenarios `no-loop-as-a-border-restarts` and `loop-between-a-borders-runs` broke `no_long_loop` before. `tests/unit/mesh/runs_test.cpp` tries both orders of the ids.
+
+## A restart forgot which run was the last
+
+**Found by** the explorer, seed 9600514, and traced by a model. Packets for a dead border looped between its two neighbours for 11 s.
+
+**How it showed.** The border had restarted just before it died. One neighbour was left with a trail to each run, by way of the other. Then its own daemon restarted.
+
+**Cause.** The new daemon inherited the first run's trail. The second's had ended, so that run was never entered among its box's, and did not overrule the first. The other neighbour followed the second.
+
+**Fix.** Every run whose distance is restored is entered.
+
+**Cost.** A new daemon cannot order two unrelated runs that it has no route to. So for ten minutes after a border's reboot, a restart that overlaps another on the way drops packets for that border until the route is back. That is by reading.
+
+**Test.** `found-restart-forgets-a-dead-borders-last-run` failed on 49 of 201 seeds, its own among them, and now fails on none.
