@@ -27,7 +27,7 @@ Such an end is now marked as past (`test_a_stream_for_the_last_holder_keeps_no_s
 
 **Tests.** Those of next holders in `test_tracking.py`.
 
-**Still open: a renewal beyond a small split.** The audit lost one packet at a border, 0.2 s after a claim had run out there. Its phone had renewed at the one router that was cut off, and come back.
+**Still open: a renewal beyond a small split.** The audit lost one packet at a border, 0.2 s after a claim had run out there, with `--acts revoke` on seeds 2 and 4. Its phone had renewed at the one router that was cut off, and come back.
 One router in 21 is no split to the border, and the phone had no flow through it, so the address was withheld and swept. The first guess was that its route had been withdrawn, which the simulator did not show.
 A location from the second half of a claim could put the sweep off. That was not built: a border that is late reads ordinary locations then too, and would leave the address open while no daemon runs.
 `test_an_idle_connection_outlasts_a_renewal_of_which_its_border_has_not_heard` is expected to fail, and holds if the phone renews at the border.

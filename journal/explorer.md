@@ -204,7 +204,7 @@ A router that is still waiting now looks again whenever its reach changes (`two-
 
 ## Seeds of 0.5.1
 
-A model traced these.
+A model traced these. The seeds from 9000000 are all that failed of 11,800: 6,000 of the full mix, 3,000 of `--conflicts`, 1,500 of `--sleepers`, 800 of `--delays` and 500 of `--slow`.
 
 | Seed | What happens | Verdict |
 |---|---|---|
@@ -212,6 +212,11 @@ A model traced these.
 | 7004584 | A call moves. Its router, which is its border too, has lost its daemon. The other border reboots, and the phone walks to a paused router. | Known: `quiet-call-outlasts-its-router-and-every-borders-daemon`. It holds with `--steady-calls`, without the pause, and without the reboot. |
 | `--conflicts` 7100522 | A phone has no IPv6 for 2 s at a cut-off router. | Known: `phone-on-credit-with-an-old-prefix`. That router knows only its earlier lease, whose prefix runs out before the next renewal. It holds without that lease. |
 | `--delays` 7101278 | A lease ran out at a router that was 40 times slower, with 400 phones on leases of 10 s. | It holds now, as does the scenario that this seed drew then, on 13 seeds. Which change mended it was not traced. |
+| `--delays` 9300481; 9600364 | A UDP flow moves when a link on its way turns slow, and is taken for down. | Known: the flow was new and had had no answer. With a cut in its place the lab allows it, as in `provider-dies-as-a-new-flows-router-restarts`. |
+| 9601179 | A new UDP flow moves after 45 ms, in a round of overlapping restarts. | New, and open: `new-flow-while-restarts-hide-every-border`. By reading, its router has had no border in reach for over 3 s, so the flow follows the default route, which swings when a daemon on the way takes over. |
+| 9600623 | A call hangs for 41 s. | A limit: `wait-begins-again-after-a-gap`. Its phone was in another fragment, and then off the air. |
+| `--conflicts` 9500743 | A loser is deauthenticated 0.5 s late after a blackout. | New, and open: `loser-at-a-router-that-loses-a-neighbour-as-it-starts`. Its router waits 4 s for that neighbour's return before it is ready. |
+| 9600514 | Packets for a dead border loop for 11 s. | [Fixed](bug-loop-between-runs.md#a-restart-forgot-which-run-was-the-last) |
 | 9000854, 9000961, 9001414 | A router "is ready without" a lease. | The lab's fault. A daemon became ready as it was exiting, with its table, and the check took that for the next daemon's word. It now skips the second in which either may speak, and no daemon is ready so soon (`found-daemon-is-ready-as-it-exits`). |
 | `--exits` 8201577 | The same, and a connection is ended late. | [Fixed](bug-lost-connections-are-not-ended.md#two-waits-that-began-again). Both were shrunk into one file, so its name now has the check. |
 | `--exits` 8100946 | A connection is ended late. Its provider is dead, and its phone was off the air while another border was dead too. | New: `wait-begins-again-though-its-exit-is-in-reach` |
