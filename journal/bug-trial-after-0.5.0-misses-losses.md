@@ -14,4 +14,7 @@ A neighbour that had since gone counts too. On a tunnel with no MAC addresses th
 
 **The reverse,** found by the desk tester (a model): a router that lacked the sent key under 0.5.0 too went back, since only this release lists that fault. It now counts as there before (`test_a_sent_key_that_the_old_release_lacked_too_fails_no_trial`).
 
-**Still open.** That trial misses a hostapd that its settings leave out, of which the kernel keeps no trace (`test_a_trial_after_the_old_release_misses_no_hostapd_left_out`).
+**Errors that 0.5.0 only logged** also sent the update back, as that tester found. One was false: an uplink with an MTU under 1,280 has no IPv6 settings, and the attempt to read one also skipped the machine's own. It is now passed over. The reason for going back also names the interface.
+The test is `test_an_interface_that_was_too_narrow_for_ipv6_before_fails_no_trial`, whose idle mesh port is still open: nothing says whether 0.5.0 could set that up.
+
+**Also open.** That trial misses a hostapd that its settings leave out, of which the kernel keeps no trace (`test_a_trial_after_the_old_release_misses_no_hostapd_left_out`).

@@ -23,3 +23,4 @@
 So an idle interface that is gone after the first boot costs one comparison too. The tests are `test_an_update_that_loses_one_of_two_links_after_a_power_cut_yields` with a spare port, and `test_the_update_from_the_old_release_yields_if_it_lacks_access_after_a_boot`.
 
 **Still open.** An update whose uplink or hostapd fails only after a boot stays, since the wrong guess above showed what comparing for those costs (`AnUpdateWhoseUplinkFailsOnlyAfterABootYields`).
+A stand-in that lists one more idle port seems to make up for a lost radio (`AnIdlePortDoesNotMakeUpForALostRadio`). Counting only ports with a neighbour was rejected by argument: a renamed link whose far end boots late would then stay lost for good.

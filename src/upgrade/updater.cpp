@@ -374,7 +374,8 @@ void Updater::judge_trial(Time now) {
   } else if (now >= started_ + note.longest()) {
     // If the disk cannot record this, the next start passes the trial over.
     stepping_ = true;
-    add_job([this, loss = losses.front()] { slots_.go_back(loss); },
+    const std::string errors = os::faults_by_subject()["interfaces"];
+    add_job([this, why = losses.front() + (errors.empty() ? "" : "; " + errors)] { slots_.go_back(why); },
             [this](const std::string& error) {
               log_if_any(error);
               wants_restart_ = true;

@@ -164,7 +164,25 @@ def test_a_trial_after_the_old_release_fails_at_an_interface_not_set_up(net: Net
     router.run(f"tc qdisc del dev {router.mesh[0]} clsact")
     router.run(f"tc qdisc add dev {router.mesh[0]} ingress")
     with supervised([router]):
-        assert "set up" in wait_for_steps(router, "next", went_back=1)["troubles"][0]["reason"]
+        reason = wait_for_steps(router, "next", went_back=1)["troubles"][0]["reason"]
+    assert "set up" in reason and f"{router.mesh[0]}: " in reason
+
+
+@pytest.mark.parametrize("narrow", [
+    "wan0", pytest.param("to-nobody", marks=open_bug("0.5.0 does not note what it could not set up"))])
+def test_an_interface_that_was_too_narrow_for_ipv6_before_fails_no_trial(net: Network, desk: Desk,
+                                                                         narrow: str) -> None:
+    border = add_border(net, add_internet(net), operator_key=desk.key)
+    net.link(border, net.node("nobody"))
+    border.run(f"ip link set {narrow} mtu 1200")
+    border.program = [OLD / "tidemeshd"]
+    border.start()
+    border.wait_ready()
+    with supervised([border]):
+        border.run(CTL, "update", desk.sign("next", trial_s=5))
+        verdict = verdict_of(border)
+    with the_bug():
+        assert verdict == {"installed"}
 
 
 @pytest.mark.parametrize("had_neighbour", [True, False])

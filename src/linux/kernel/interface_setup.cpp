@@ -311,8 +311,9 @@ void InterfaceSetup::guard_port(const Link& port) {
 
 void InterfaceSetup::set_up_forwarding() {
   // Forwarding turns router advertisements off at 1, and the uplink must keep the routes that it learnt.
-  if (const Link* uplink = find(roles_.uplink)) {
-    const std::string accept_ra = "ipv6/conf/" + uplink->name + "/accept_ra";
+  // One whose MTU is too small for IPv6 has no such setting.
+  const std::string accept_ra = "ipv6/conf/" + roles_.uplink + "/accept_ra";
+  if (const Link* uplink = find(roles_.uplink); uplink != nullptr && Sysctls::exists(accept_ra)) {
     undo_.sysctls().read(accept_ra) != "0" ? set(*uplink, "ipv6", "accept_ra", "2")
                                            : undo_.forget_sysctl(accept_ra);
   }

@@ -73,19 +73,37 @@ TEST(ColdStart, AnUpdateThatLeavesItsRouterAloneYieldsHoweverLateTheNeighbourBoo
   }
 }
 
-TEST(ColdStartExpectedToFail, AnUpdateWhoseUplinkFailsOnlyAfterABootYields) {
-  const Json well = Json::parse(R"({"faults": [], "ready": true, "routers": 2, "hostapd": [], "uplink": true,
+Json well_border() {
+  return Json::parse(R"({"faults": [], "ready": true, "routers": 2, "hostapd": [], "uplink": true,
       "way_out": "working", "way_out_ipv4": "working", "way_out_ipv6": "none",
       "interfaces": [{"name": "mesh0", "role": "mesh", "present": true, "up": true},
+                     {"name": "mesh1", "role": "mesh", "present": true, "up": true},
                      {"name": "wan0", "role": "uplink", "present": true, "up": true}]})");
-  Json unwell = well;
-  unwell.update({{"uplink", false}, {"way_out", "none"}, {"way_out_ipv4", "none"}});
-  const Condition before = Condition::of(well);
-  ASSERT_FALSE(Condition::of(unwell).losses_since(before).empty());
-  const Losses with_earlier = losses_after_boot(well, before);
-  const Losses with_update = losses_after_boot(unwell, before);
-  const Day day = day_in([&](bool earlier, Duration) { return earlier ? with_earlier : with_update; });
+}
+
+// Each is the border's status after the boot.
+Day day_with(const Json& update, const Json& stand_in) {
+  const Condition passed = Condition::of(well_border());
+  EXPECT_FALSE(Condition::of(update).losses_since(passed).empty());
+  const Losses with_update = losses_after_boot(update, passed);
+  const Losses with_earlier = losses_after_boot(stand_in, passed);
+  return day_in([&](bool earlier, Duration) { return earlier ? with_earlier : with_update; });
+}
+
+TEST(ColdStartExpectedToFail, AnUpdateWhoseUplinkFailsOnlyAfterABootYields) {
+  Json update = well_border();
+  update.update({{"uplink", false}, {"way_out", "none"}, {"way_out_ipv4", "none"}});
+  const Day day = day_with(update, well_border());
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(day.on_earlier, 23h), "on_earlier");
+}
+
+TEST(ColdStartExpectedToFail, AnIdlePortDoesNotMakeUpForALostRadio) {
+  Json update = well_border();
+  update["interfaces"][1].update({{"present", false}, {"up", false}});
+  Json stand_in = update;
+  stand_in["interfaces"].push_back({{"name", "idle0"}, {"role", "mesh"}, {"present", true}, {"up", false}});
+  const Day day = day_with(update, stand_in);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(day.last, Turn::passed), "day.last");
 }
 
 }  // namespace
