@@ -46,3 +46,7 @@ One wrong clock among right ones could be seen, but no message carries a wall cl
 **Cost.** One more lookup of a phone's claims each time. A wrong clock at the rival's router counts again after a whole blackout.
 
 **Tests.** `RightClocks.*`, which both fail without the fix.
+
+**Still open: another era.** The same tester gave the dead lease's side an earlier power cut in the split. Only that side then has a landmark of its era, and none of its routers has either phone, so no clock counts. 0.5.0 has no such rule at all.
+To let any router that can date it act would bring back the bystander's wrong clock. One chosen router, such as the owner, may be on the other side, or be heard too late. Landmarks would have to travel, which is a new message.
+`LetNoDeadLeaseOfAnotherEraBeatItsRival` is expected to fail, and holds without the earlier power cut.

@@ -204,7 +204,7 @@ A router that is still waiting now looks again whenever its reach changes (`two-
 
 ## Seeds of 0.5.1
 
-A model traced these. The seeds from 9000000 are all that failed of 11,800: 6,000 of the full mix, 3,000 of `--conflicts`, 1,500 of `--sleepers`, 800 of `--delays` and 500 of `--slow`.
+A model traced these. The seeds from 9000000 are all that failed of 14,300: 8,500 of the full mix, 3,000 of `--conflicts`, 1,500 of `--sleepers`, 800 of `--delays` and 500 of `--slow`.
 
 | Seed | What happens | Verdict |
 |---|---|---|
@@ -216,6 +216,7 @@ A model traced these. The seeds from 9000000 are all that failed of 11,800: 6,00
 | 9601179 | A new UDP flow moves after 45 ms, in a round of overlapping restarts. | New, and open: `new-flow-while-restarts-hide-every-border`. By reading, its router has had no border in reach for over 3 s, so the flow follows the default route, which swings when a daemon on the way takes over. |
 | 9600623 | A call hangs for 41 s. | A limit: `wait-begins-again-after-a-gap`. Its phone was in another fragment, and then off the air. |
 | `--conflicts` 9500743 | A loser is deauthenticated 0.5 s late after a blackout. | New, and open: `loser-at-a-router-that-loses-a-neighbour-as-it-starts`. Its router waits 4 s for that neighbour's return before it is ready. |
+| 9700328 | A lapsed lease is named 9.97 s after the start of a router with an empty disk, and is tentative. | Known: `named-address-while-a-former-owner-counts`. It holds if that start is 0.6 s earlier. |
 | 9600514 | Packets for a dead border loop for 11 s. | [Fixed](bug-loop-between-runs.md#a-restart-forgot-which-run-was-the-last) |
 | 9000854, 9000961, 9001414 | A router "is ready without" a lease. | The lab's fault. A daemon became ready as it was exiting, with its table, and the check took that for the next daemon's word. It now skips the second in which either may speak, and no daemon is ready so soon (`found-daemon-is-ready-as-it-exits`). |
 | `--exits` 8201577 | The same, and a connection is ended late. | [Fixed](bug-lost-connections-are-not-ended.md#two-waits-that-began-again). Both were shrunk into one file, so its name now has the check. |

@@ -373,7 +373,7 @@ TEST_F(OneClockExpectedToFail, ThatIsWrongAmongRightOnesCostsNoFirmLeaseItsAddre
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept), "kept");
 }
 
-// A firm lease runs out in a blackout, and its rival's does not. No router hosts the address afterwards.
+// In a split, a firm lease runs out during a power cut, and its rival's does not.
 struct RightClocks : Street {
   RightClocks() : Street(12) {
     configure = [](Settings& chosen) { chosen.lease = 2min; };
@@ -386,6 +386,14 @@ struct RightClocks : Street {
     run(20s);
     cut(9);
     run(5s);
+  }
+  void black_out_the_first(size_t routers, Duration length) {
+    for (size_t index = 0; index < routers; ++index) posts[index].router.reset();
+    run(length);
+    ++boot;
+    for (size_t index = 0; index < routers; ++index) start(index);
+  }
+  void grant_twice() {
     Phone& gone = join(1, address(100), 0);
     ask_for_lease(gone);
     run(1s);
@@ -394,11 +402,12 @@ struct RightClocks : Street {
     run(100s);
     rival = &join(2, gone.address, 11);
     run(3s);
-    for (Post& post : posts) post.router.reset();
-    run(22s);
-    ++boot;
+  }
+  // No router hosts the address afterwards.
+  void merge_in_the_dark() {
+    grant_twice();
+    black_out_the_first(posts.size(), 22s);
     mend(9);
-    cut_power();
   }
 
   uint32_t boot = 1;
@@ -406,6 +415,8 @@ struct RightClocks : Street {
 };
 
 TEST_F(RightClocks, LetNoDeadLeaseThrowItsRivalOff) {
+  merge_in_the_dark();
+  run(3s);
   roam(*rival, 11);
   run(10s);
   EXPECT_EQ(rival->deauthentications, 0);
@@ -413,6 +424,7 @@ TEST_F(RightClocks, LetNoDeadLeaseThrowItsRivalOff) {
 }
 
 TEST_F(RightClocks, LetNoDeadLeaseRenumberARivalThatAsksBeforeItsRouterIsReady) {
+  merge_in_the_dark();
   rival->acks = 0;
   run(3s);
   send(*rival, Dhcp{.type = DhcpType::discover, .from = rival->mac, .options = {{80, {}}}}.frame());
@@ -420,6 +432,21 @@ TEST_F(RightClocks, LetNoDeadLeaseRenumberARivalThatAsksBeforeItsRouterIsReady) 
   run(10s);
   EXPECT_EQ(rival->acks, 1);
   EXPECT_TRUE(hosts(11, *rival));
+}
+
+using RightClocksExpectedToFail = RightClocks;
+
+// The first power cut begins an era of which the rival's router has no landmark.
+TEST_F(RightClocksExpectedToFail, LetNoDeadLeaseOfAnotherEraBeatItsRival) {
+  black_out_the_first(10, 2s);
+  run(20s);
+  grant_twice();
+  black_out_the_first(10, 22s);
+  run(10s);
+  mend(9);
+  run(10s);
+  const bool kept = lease(11, *rival).holder;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept), "kept");
 }
 
 // A router that starts alone, with no clock, cannot tell how long it was off.
