@@ -25,3 +25,8 @@ To serve it would let any station that names the address take it, though the REL
 Two histories give the walker's router the same table and frames. In one, the first phone released its lease and left, and the walker's lease runs beyond the cut: it should keep its address.
 In the other, the RELEASE was held up before its router's kernel had it, the first phone has a later ACK and sleeps, and the walker's lease ran out long ago: it must be refused. An INIT-REBOOT does not say how old its lease is.
 With stalls only in daemons, the second rule would separate them in a district without IPv6, so this stays a known issue.
+
+**Also open: the grant crosses before its ending.** The same tester once saw a rival thrown off 14 ms after a merge, for a lease that had been released 25 s before. A model reproduced that in the simulator.
+The grant was made before the cut was noticed, and so by reading waited in the link's stream, which resumes after an outage of up to 60 s. It crossed 8 ms ahead of its ending, and the rival's router acted at once.
+There the rival keeps its address, since the ending comes before its next request. `released-lease-crosses-before-its-ending` is expected to fail. It does on 20 seeds of 20, and on none if the grant is 3 s later.
+A wait before every eviction would cover it, but the rival's router cannot tell that more is on its way. No fix was tried.
