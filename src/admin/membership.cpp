@@ -21,9 +21,6 @@ Membership::Membership(Context& context, records::RecordSet& records, std::funct
       on_borders_listed_(std::move(on_borders_listed)) {
   context.hand_to = [this](uint32_t router) { return hand_to(router); };
   context.on_handed = [this](Bytes packed) { on_handed(packed); };
-  context.is_revoked = [this](uint32_t router) {
-    return records::find_member(records_, router).value_or(records::Member()).revoked;
-  };
   context.is_member = [this](uint32_t router) {
     const std::optional<records::Member> member = records::find_member(records_, router);
     return member && !member->revoked;

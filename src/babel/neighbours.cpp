@@ -204,21 +204,17 @@ bool Neighbours::check_mac(const NextHop& from, const Ipv6& to, const Envelope& 
   return false;
 }
 
-// Members may need a revoked key for a while, but it lets nobody else in. A revoked router needs the sent
-// key.
+// Members may need a revoked key for a while, but it lets nobody else in.
 bool Neighbours::shut_out(const NextHop& from, const Ipv6& to, const Envelope& envelope,
                           const std::vector<Tlv>& tlvs) {
   const Settings& settings = context_.settings;
-  if (settings.members_only_keys.empty() && settings.added_keys.empty()) return false;
+  if (settings.members_only_keys.empty()) return false;
   const auto* sender = babel::find<Identity>(tlvs);
   const auto known = std::ranges::find(table_, from, &Neighbour::at);
   const RouterId id = sender ? sender->id : known != table_.end() ? known->link.id() : RouterId{};
   if (id == RouterId{} || context_.is_member(id.hardware())) return false;
   Settings others{.keys = settings.keys, .mac_algorithm = settings.mac_algorithm};
   for (const Key& key : settings.members_only_keys) std::erase(others.keys, key);
-  if (context_.is_revoked(id.hardware())) {
-    for (const Key& key : settings.added_keys) std::erase(others.keys, key);
-  }
   if (authentic(others, from.address, to, envelope)) return false;
   forget_if([&](const Neighbour& neighbour) { return neighbour.at == from; });
   note_stranger(from, "babel_bad_mac", "different key");

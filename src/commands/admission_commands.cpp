@@ -7,6 +7,7 @@
 #include "commands/confirmation.hpp"
 #include "commands/signed_orders.hpp"
 #include "records/admissions.hpp"
+#include "records/members.hpp"
 
 namespace tidemesh::shell {
 namespace {
@@ -127,7 +128,8 @@ Reply AdmissionCommands::admit(const Visitor& visitor, Seconds length) {
     return failure(to_string(visitor.phone) + " is not admitted");
   // One that has been wiped and given the key serves again, but the others still refuse its orders.
   const uint32_t self = admin.records.context().id.hardware();
-  if (admin.records.context().is_revoked(self) && !is_revoked(admin.records, admin.installation.public_key()))
+  const std::optional<records::Member> member = find_member(admin.records, self);
+  if (member && member->revoked && member->key != admin.installation.public_key())
     return failure(fmt::format("this router's id has been revoked; run tidemeshctl enrol {:06x}", self));
   consult_wall_clock(admin.records);
   if (!records::admit(admin.records, visitor.phone, length))

@@ -60,7 +60,6 @@ struct Context {
   std::function<void(Bytes)> on_handed = [](Bytes) {};
   Buffer passed_on_key;  // the last record in which a neighbour has sealed the district's key to this router
   std::function<bool(uint32_t router)> is_member = [](uint32_t) { return false; };  // and is not revoked
-  std::function<bool(uint32_t router)> is_revoked = [](uint32_t) { return false; };
   // That neighbour's route must not displace a working one from another origin, for now.
   std::function<bool(uint8_t neighbour, const Prefix&, RouterId origin)> may_be_rival =
       [](uint8_t, const Prefix&, RouterId) { return false; };

@@ -76,8 +76,7 @@ struct Settings {
   Pool pool;
   RouteMode routes = RouteMode::anchored;
   std::vector<Key> keys;  // packets are signed with each and accepted under any; none turns RFC 8967 off
-  std::vector<Key> members_only_keys;  // those of `keys` that a revoked router has too
-  std::vector<Key> added_keys;  // those from key_file that are used beside a sent one, which it may have
+  std::vector<Key> members_only_keys;  // those of `keys` that a revoked router may have too
   MacAlgorithm mac_algorithm = MacAlgorithm::blake2s128;
   Seconds lease = 1h;
   std::vector<Ipv4> dns;

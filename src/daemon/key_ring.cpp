@@ -128,7 +128,7 @@ bool KeyRing::follow(Time now, const records::RecordSet& records) {
   } else {
     changed = take(latest_key_among(records, by_hand));
   }
-  for (const Key& key : settings().added_keys) {
+  for (const Key& key : added_keys()) {
     if (!records.find(records::exposed_key(admin::fingerprint(key)))) continue;
     os::log("key {:06x} in key_file is not used, since a revoked router may have it",
             admin::fingerprint(key));
@@ -176,6 +176,15 @@ bool KeyRing::take(const std::optional<records::DistrictKey>& fresh) {
   return true;
 }
 
+// Those from key_file that are used beside a sent one.
+std::vector<Key> KeyRing::added_keys() const {
+  if (!district_) return {};
+  std::vector<Key> added = configured_.keys;
+  std::erase_if(added,
+                [&](const Key& key) { return key == district_->key || std::ranges::count(retired_, key) != 0; });
+  return added;
+}
+
 Settings KeyRing::settings() const {
   Settings settings = configured_;
   if (!district_ || settings.keys.empty()) return settings;
@@ -185,11 +194,10 @@ Settings KeyRing::settings() const {
   };
   std::ranges::for_each(outgoing_, add);
   if (members_only_) settings.members_only_keys = outgoing_;
-  for (const Key& key : configured_.keys) {
-    if (std::ranges::count(retired_, key) == 0 && key != district_->key) settings.added_keys.push_back(key);
+  for (const Key& key : added_keys()) {
+    add(key);
+    settings.members_only_keys.push_back(key);
   }
-  std::ranges::for_each(settings.added_keys, add);
-  std::ranges::copy(settings.added_keys, std::back_inserter(settings.members_only_keys));
   return settings;
 }
 

@@ -32,6 +32,7 @@ class KeyRing {
   void load(Bytes file);
   void save();
   std::optional<records::DistrictKey> sent_key(const records::RecordSet& records);
+  std::vector<Key> added_keys() const;
   void retire(const Key& key);
   bool take(const std::optional<records::DistrictKey>& fresh);
   bool follow(Time now, const records::RecordSet& records);
