@@ -75,3 +75,17 @@ An admission from between them ended early at the merge, since nothing could dat
 **That was undone.** A tester of the fixes (a model) found that after any blackout, a reboot of the giver revived its ended admissions everywhere, and undid an `unadmit` of 0.5.0's. `test_its_givers_second_reboot_revives_no_admission` shows it.
 
 **Open.** `AnAdmissionWithNoWallClockOutlastsARestartAndAMerge` is expected to fail.
+
+## Three orders were undone in a soak of mixed releases
+
+**Found by** the same tester, once, in a ring of four real daemons. A router came back after a blackout of the others, and three phones went back to the admissions that it had given.
+
+**Cause.** It was the fix above. An order of 0.5.0's outranks the one before by a second of its record's end, and the giver moved those ends by 23 s. It needed the giver to hear a stamp with its first reading of the clock, so a neighbour of 0.5.0 must not be the first to speak.
+
+**How it was traced.** The same seed held twice with that fix put back. With the giver's link to 0.5.0 cut for its first 4 s, it broke twice, with the same three phones and times. Without that fix it held twice.
+
+**Wrong guess.** The log seemed to show stamped orders being undone too. Those were `unadmit`s of phones that were not admitted, which are refused.
+
+**Test.** `AGiverThatWasOffUndoesNoOrderOfTheLastReleases`.
+
+**Open.** An admission that was given while the clock was behind is rightly moved. If the router that moves it has missed 0.5.0's next order, it still undoes that one. `AnEndingOfTheLastReleasesBeatsAnAdmissionThatMovesWithTheClock` is expected to fail. A moved record would have to say where its end had been, and 0.5.0 would take it all the same.

@@ -57,3 +57,13 @@ The larger records also [overfilled 0.5.0](bug-admissions-outgrow-their-room.md)
 **Cost.** If a recovered router is wiped again, what it admits before it has heard its own record is undone. 0.5.0's `tidemeshctl` drops the count.
 
 **Test.** `TheyAreUndoneByARouterThatHearsOnlyOfTheRecovery`.
+
+## 0.5.0's `revoke` of a recovered router undid nothing
+
+**Found by** a tester of the fixes (a model), on real daemons, before any release. An update leaves 0.5.0's `tidemeshctl` installed, and its revocation has no count. So routers revoked only the first id of the giver, which was void already.
+
+**Fix.** A revocation also covers the count in the record that it replaces. Revoking several later ids on the chance was rejected, since each might be an honest router's.
+
+**Test.** `ARecoveredRoutersAreUndoneByARevocationThatDropsItsCount`.
+
+**Open.** The count is still lost, so the next recovery may get the thief's id. A router that was away for both that revocation and that recovery then spreads the thief's orders. So does a backup from before the revocation, at a router that has restarted since, for a phone that it has no later order for. `ARouterThatMissedARevocationByTheLastReleaseUndoesTheThiefsOrders` is expected to fail.

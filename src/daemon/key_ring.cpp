@@ -180,8 +180,8 @@ bool KeyRing::take(const std::optional<records::DistrictKey>& fresh) {
 std::vector<Key> KeyRing::added_keys() const {
   if (!district_) return {};
   std::vector<Key> added = configured_.keys;
-  std::erase_if(added,
-                [&](const Key& key) { return key == district_->key || std::ranges::count(retired_, key) != 0; });
+  std::erase_if(
+      added, [&](const Key& key) { return key == district_->key || std::ranges::count(retired_, key) != 0; });
   return added;
 }
 

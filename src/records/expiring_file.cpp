@@ -62,6 +62,12 @@ std::optional<Clocks> clocks_in(Reader rest) {
   return rest.ok() ? std::optional(clocks) : std::nullopt;
 }
 
+// The packed records of an entry, if it has any.
+Bytes records_in(Bytes entry) {
+  const Bytes rest = entry.subspan(std::min(entry.size(), sizeof(Second)));
+  return clocks_in(Reader(rest)) ? Bytes() : rest;
+}
+
 class Entries {
  public:
   Entries(Writer& file, Duration clock, Form form) : file_(file), form_(form) { entry_.u32(clock / 1s); }
@@ -131,14 +137,45 @@ uint32_t ExpiringFile::load_clocks(RecordSet& records, Bytes file) {
   return era;
 }
 
+Buffer ExpiringFile::plain_union(Bytes full, Bytes plain) {
+  PackedRecords highest;
+  const auto add = [&](const Record& record) {
+    bool outranked = false;
+    highest.scan(record.name, [&](const Record& held) {
+      outranked = held.name == record.name && held.rank() >= record.rank();
+      return false;
+    });
+    if (!outranked && record.well_formed()) highest.put(record);
+  };
+  Seconds latest = 0s;
+  for (const Bytes file : {full, plain}) {
+    const std::vector<Bytes> entries = store::read(file).entries;
+    for (const Bytes entry : entries) {
+      latest = std::max(latest, Seconds(Reader(entry).u32()));
+      for (Unpacker in(records_in(entry)); const Record* record = in.next();)
+        add(in_form(Form::plain, *record));
+    }
+  }
+  Writer file;
+  store::write_header(file);
+  Entries entries(file, latest, Form::plain);
+  highest.scan({}, [&](const Record& record) {
+    entries.add(record);
+    return true;
+  });
+  entries.finish();
+  return file.take();
+}
+
 void ExpiringFile::load(Bytes file) {
   if (form_ == Form::full) saved_era_ = load_clocks(records_, file);
   const std::vector<Bytes> entries = store::read(file).entries;
   records_.undo_revoked_after([&] {
     loading_ = true;
     for (const Bytes entry : entries) {
-      if (entry.size() <= sizeof(Second) || clocks_in(Reader(entry.subspan(sizeof(Second))))) continue;
-      records_.merge(entry.subspan(sizeof(Second)));
+      const Bytes packed = records_in(entry);
+      if (packed.empty()) continue;
+      records_.merge(packed);
       has_records_ = true;
     }
     loading_ = false;

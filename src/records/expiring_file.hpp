@@ -22,6 +22,8 @@ class ExpiringFile final : RecordSet::Watcher {
   // Both files' clocks must be heard before any record, or one's lead would be taken for a power
   // cut. Gives the era that is resumed.
   static uint32_t load_clocks(RecordSet& records, Bytes file);
+  // A plain file with the latest of both. Either may be the newer.
+  static Buffer plain_union(Bytes full, Bytes plain);
 
   // Merges a file that has taken its place, or a backup's.
   void on_found(Bytes file);

@@ -59,6 +59,10 @@ struct Record {
   // It is kept only so that an old disk cannot bring back what it replaced.
   bool withdrawn() const { return !expires() && value.empty(); }
   bool is_admission() const { return name.kind == Kind::admission && expires(); }
+  bool well_formed() const {
+    return value.size() <= kLongestValue && signature.size() <= kLongestSignature &&
+           (!void_from || (*void_from <= name.number && withdrawn()));
+  }
   Name first_name() const { return {name.kind, name.subject, void_from.value_or(name.number)}; }
   // Of two with one name, every release keeps the higher.
   auto rank() const { return std::tie(version, ends, value, signature); }

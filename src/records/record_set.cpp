@@ -40,11 +40,6 @@ RecordSet::Share share_of(const Record& record) {
 
 size_t bytes_of(const Record& record) { return record.value.size() + record.signature.size(); }
 
-bool well_formed(const Record& record) {
-  return record.value.size() <= kLongestValue && record.signature.size() <= kLongestSignature &&
-         (!record.void_from || (*record.void_from <= record.name.number && record.withdrawn()));
-}
-
 bool forgets_oldest(const Record& record) {
   return record.withdrawn() || (record.name.kind == Kind::pardon && !record.expires());
 }
@@ -148,7 +143,7 @@ bool RecordSet::merge(const Record& record) {
     drafts_->push_back(record);
     return true;
   }
-  if (!well_formed(record) || (record.expires() && record.ends <= horizon_)) return false;
+  if (!record.well_formed() || (record.expires() && record.ends <= horizon_)) return false;
   return record.void_from ? take_span(record) : take(record);
 }
 
@@ -180,7 +175,9 @@ bool RecordSet::take(Record record) {
     return false;
   }
   if (old) remove(*old);
-  return keep(std::move(record), old.has_value());
+  if (!keep(record, old.has_value())) return false;
+  if (record.name.kind == Kind::member) on_member(record, old);
+  return true;
 }
 
 // Spans that touch become one, so however many names are void, they take no more room.
@@ -234,14 +231,15 @@ bool RecordSet::keep(Record record, bool replaces) {
   records_.put(record);
   account(record, 1);
   for (Watcher* watcher : watchers_) watcher->on_record(record);
-  if (record.name.kind == Kind::member) on_member(record);
   return true;
 }
 
-void RecordSet::on_member(const Record& member) {
+void RecordSet::on_member(const Record& member, const std::optional<Record>& old) {
   const auto router = static_cast<uint32_t>(member.name.subject);
   if (member.name != Name{Kind::member, router} || member.expires()) return;
-  const Member listed = member_in(member);
+  Member listed = member_in(member);
+  // 0.5.0's tidemeshctl drops the count.
+  if (listed.revoked && old) listed.recoveries = std::max(listed.recoveries, member_in(*old).recoveries);
   const uint32_t giver = giver_id(router, listed.recoveries);
   if (router == context_.id.hardware()) own_giver_ = giver;
   const std::set<uint32_t> before = revoked_;

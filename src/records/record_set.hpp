@@ -121,7 +121,7 @@ class RecordSet {
   bool take(Record record);
   bool take_span(Record span);
   bool keep(Record record, bool replaces);
-  void on_member(const Record& member);
+  void on_member(const Record& member, const std::optional<Record>& old);
   void undo_revoked();
   void amend_admissions(const std::function<std::optional<Record>(const Record&)>& amended);
   void remove(const Record& record);

@@ -70,6 +70,11 @@ void run(Bytes input) {
                                    plain);
   load_notices_file(gone_back.set, notices_file(router.set));
   assert(gone_back.set.sum() == router.set.sum(plain));
+
+  Writer any;
+  store::write_header(any);
+  store::write_entry(any, input.first(std::min(input.size(), store::kMaxEntry)));
+  assert(store::read(records::ExpiringFile::plain_union(file.whole(), any.bytes())).damaged_bytes == 0);
 }
 
 }  // namespace

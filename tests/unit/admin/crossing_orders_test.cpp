@@ -331,6 +331,31 @@ TEST(RevokedOrders, TheyAreUndoneByARouterThatHearsOnlyOfTheRecovery) {
   EXPECT_EQ(minutes_left(away, 2), 0);
 }
 
+TEST(RevokedOrders, ARecoveredRoutersAreUndoneByARevocationThatDropsItsCount) {
+  LoneSet desk(uint64_t{1} << 40);
+  LoneSet thief(uint64_t{5} << 40);
+  desk.set.merge(records::member_record(5, {.recoveries = 1}, 2));
+  admit(desk.set, visitor(1), 1h);
+  thief.hear(desk);
+  admit(thief.set, visitor(1), 0s);
+  admit(thief.set, visitor(2), 5h);
+  desk.hear(thief);
+  desk.set.merge(records::member_record(5, {.revoked = true}, 3));
+  admit(thief.set, visitor(3), 5h);
+  desk.hear(thief);
+  EXPECT_EQ(minutes_left(desk, 1), 60);
+  EXPECT_EQ(minutes_left(desk, 2), 0);
+  EXPECT_EQ(minutes_left(desk, 3), 0);
+
+  LoneSet recovered(uint64_t{5} << 40);
+  desk.set.merge(records::member_record(5, {.recoveries = 1}, 4));
+  recovered.hear(desk);
+  admit(recovered.set, visitor(4), 1h);
+  desk.hear(recovered);
+  EXPECT_EQ(minutes_left(desk, 2), 0);
+  EXPECT_EQ(minutes_left(desk, 4), 60);
+}
+
 TEST(RevokedOrders, WhatWasPutBackEndsWhenItsGiverIsRevokedToo) {
   LoneSet desk(uint64_t{1} << 40);
   LoneSet first(uint64_t{3} << 40);
@@ -383,6 +408,31 @@ TEST(SavedOrders, APowerCutThatIsItselfTheSplitLosesNoAdmission) {
   const records::ExpiringFile loaded(restarted.set, disk);
   ASSERT_GT(restarted.set.expiring(), 0U);
   EXPECT_EQ(restarted.set.expiring(), kVisitors);
+}
+
+TEST(SavedOrders, AGiverThatWasOffUndoesNoOrderOfTheLastReleases) {
+  LoneSet giver;
+  giver.set.consult_wall_clock(24h, false);
+  admit(giver.set, visitor(1), 24h);
+  LoneSet restarted;
+  load(restarted, giver);
+  restarted.set.hear_clock(giver.set.clock() + 1min, {.time = 24h + 1min, .era = 1 << 14});
+  restarted.set.hear(as_by_0_5_0(giver, 121s));
+  EXPECT_EQ(minutes_left(restarted), 24 * 60 - 3);
+}
+
+TEST(SavedOrders, BothFilesAreJoinedForTheLastRelease) {
+  constexpr records::Form kPlain = records::Form::plain;
+  LoneSet portal;
+  for (uint64_t number = 1; number <= 100; ++number) admit(portal.set, visitor(number), 1h);
+  const Buffer earliest = ExpiringFile(portal.set, {}, kPlain).whole();
+  const Buffer earliest_full = ExpiringFile(portal.set, {}).whole();
+  portal.run(5min);
+  admit(portal.set, visitor(1), 0s);
+  admit(portal.set, visitor(101), 1h);
+  const Buffer latest = ExpiringFile(portal.set, {}, kPlain).whole();
+  EXPECT_EQ(ExpiringFile::plain_union(ExpiringFile(portal.set, {}).whole(), earliest), latest);
+  EXPECT_EQ(ExpiringFile::plain_union(earliest_full, latest), latest);
 }
 
 TEST(SavedOrders, WhatARevocationPutsBackHasMovedWithTheClock) {
