@@ -337,6 +337,7 @@ found later. Those that are still open are among the [known issues](../README.md
 - [`restore` could not tell whose backup it was](bug-restore-takes-the-wrong-id.md)
 - [`revoke` and `enrol` cut off innocent routers](bug-revoke-strands-members.md)
 - [A revoked router became a member again](bug-revoked-router-returns.md)
+- [A border counted routers as phones](bug-routers-count-as-phones.md)
 - [A side of a split forgot leases in a power cut](bug-side-forgets-its-leases.md)
 - [Signed bans took room for good](bug-signed-bans-take-room.md)
 - [A second of silence vouched that a phone had no more flows](bug-silence-vouches-for-no-flows.md)

@@ -101,7 +101,9 @@ void Ledger::sweep() {
     mirror_.look_at(unswept_.back(), all);
     const size_t flows = all.size();
     if (flows == 0) forwarding.forget_flows(FlowSide::let_out, unswept_.back());
-    counted_ = {counted_.phones + (flows > 0 ? 1 : 0), counted_.flows + flows};
+    // Routers have flows of their own.
+    if (flows > 0 && context_.settings.pool.leasable(unswept_.back()))
+      counted_ = {counted_.phones + 1, counted_.flows + flows};
   }
   if (unswept_.empty()) carried_ = std::exchange(counted_, {});
   mirror_.pass_on();

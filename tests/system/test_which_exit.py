@@ -3,9 +3,14 @@
     server - west - r0 - r1 - r2 - r3 - east - (server again)
 """
 
+import contextlib
+
 from rig import BUILD, Link, Network, Node, Phone, Router, Transfer, wait_for
 from rig.border import SERVER, add_border, add_internet
 from rig.browser import chromium
+from rig.providers import connect
+from test_border_firewall import online_phone
+from test_guards_fail_closed import district
 from test_health import assert_alerts, scrape
 from test_live_map import search, wait_for_text
 
@@ -67,3 +72,15 @@ def test_the_tools_follow_a_download_to_the_border_that_its_phone_has_walked_awa
             wait_for_text(browser, "borders", "west: 1 phone, ")
             search(browser, "r2", "exit east")
             search(browser, phone.mac, "leaves by west (1 connection) and east (0 connections, and new ones)")
+
+
+def test_a_border_counts_no_router_among_its_phones(net: Network) -> None:
+    server, border, lamp = district(net)
+    phone = online_phone(net, border, lamp)
+    with contextlib.ExitStack() as sockets:
+        for client in [lamp, phone, phone]:
+            client.wait_to_ping(SERVER)
+            for end in connect(server, SERVER, client):
+                sockets.enter_context(end)
+        wait_for("the phone's flows", lambda: int(border.ctl("status")["carries"]["connections"]) >= 2)
+        assert border.ctl("status")["carries"]["phones"] == 1
