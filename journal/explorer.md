@@ -224,3 +224,5 @@ A model traced these. The seeds from 9000000 are all that failed of 14,300: 8,50
 | `--exits` 8200633 | A lease is tentative among ten for 3 minutes. | Known: `named-address-while-a-former-owner-counts` and `former-owner-that-knew-its-heir`, by its conditions alone. It holds if the routers had met before, or if the cut comes 14 s after their merge in place of 5. |
 | `--exits` 8201706 | A SYN is never answered. | New: `hint-names-a-dead-border`. `mislead` gave it a dead exit, and no review followed. By reading, a real kernel can do so only to a flow that begins between its phone's review and the choice of the next best exit. |
 | `--exits` 8201777 | With no NAT, a phone has no internet for 39 s. | New: `wiped-router-takes-a-lost-exit-to-translate`. The kernel's flows name a border of which the new daemon has never heard. It holds with the disk kept, and after a power cut. |
+| `--exits --most-routers 24` 8302784 | A connection with a wrong hint is ended. Its border is paused, and its router restarts. | New: `wrong-hint-at-a-restart-beside-a-paused-border`, which holds without `mislead`. It was not traced further. |
+| The same mix, 8300075, 8300203, 8300571, 8300637, 8300784, 8301161, 8302537 | Six UDP flows move, and one is ended late. | Matched by their faults alone to known issues and limits: restarts that hide every border, a long absence, borders that never met, a quiet call beside restarting borders (twice), a provider that is just back, and an exit that fails in a flow's first moments. With one loop, since fixed, these were all the failures of 3,000 seeds from 8300000. |

@@ -44,3 +44,11 @@ A second reader (a model) has since accepted this one as a limit.
 | Case | One history | Its twin | What a router does |
 |---|---|---|---|
 | `call-between-borders-that-never-met` | A border has never heard of any other. Its phone is off the air for 3 s, and begins a stream as it returns. That must work in 2 s. | The phone spent those seconds at another border, where the stream began. It must be kept for 30 s. | It goes at once. Otherwise every district with one border would hold such streams. |
+
+## A fixed port, long after a loss
+
+The phones tester (a model) saw a new socket wait 36 s, over three minutes after its phone's border and router had both died. No second reader has judged this yet.
+
+| One history | Its twin | What a router does |
+|---|---|---|
+| A phone with a call leaves, and its router and border die. Minutes later it joins another router, and opens a socket with the same port. That must work in 2 s. | They were only cut off, and the phone stayed with them and kept its call, until it walked across just now. The call must be kept for 30 s. | It waits (`KeepsALostBordersCopyUntilItsPhoneHasBeenOnThisSideForAFlowsLife`), since a move cannot be undone. |

@@ -435,4 +435,5 @@ Every test that the known issues name exists.
 | The quiet flow after a merge | It waits until the phone's router has the flow, in place of 2 s. So it asserts the handover again, and no longer its deadline. |
 | The next holders that open a connection at a paused border | The pause ends 1 s after the SYN, answered or not. A border closes such an address after 1 to 2 s without its daemon, and the pause took 1.1 s on an idle machine. |
 | A connection of 0.5.0 outlasts a blink | It has the usual 30 s, in place of the 3 s that it had as an expected failure. |
+| Answers by another border outlast a restart | A loss is void if a link went down that the restart did not take down. That happened with twelve tests on one core. |
 | An uplink that loses one address keeps the connections of another | The lost connection has 60 s for its reset, in place of 15. The old limit demanded that [the address be given up too soon](bug-uplink-blink-resets-all.md). A new test has a replaced address given up at once. |

@@ -142,6 +142,18 @@ def test_a_listener_is_told_though_its_router_lost_power_with_its_border(net: Ne
             assert select.select([near], [], [], 40)[0]
 
 
+@pytest.mark.long
+@open_bug("no router on its new side knows the connection's ends")
+def test_a_listener_is_told_after_it_has_walked_across_a_split(net: Network) -> None:
+    with listener(net, SERVER) as (district, phone, near, _):
+        for router in [district.lamps[0], district.borders[0]]:
+            net.cut_off(router)
+        phone.roam(district.lamps[1])
+        district.wait_for_exit(phone, district.borders[1])
+        with the_bug():
+            assert select.select([near], [], [], 45)[0]
+
+
 def test_a_listener_that_has_roamed_is_told_that_the_only_border_has_rebooted(net: Network) -> None:
     district = Providers(net)
     border = district.borders[0]

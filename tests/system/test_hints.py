@@ -131,10 +131,10 @@ def test_a_download_that_begins_as_its_borders_next_daemon_takes_over_goes_on(ne
     border.program = ["strace", "-D", "-o", calls, "-etrace=sendto,poll,ppoll",
                       "-einject=poll,ppoll:delay_exit=150ms", *border.program]
     border.start()
-    wait_for("its return", lambda: int(border.ctl("status")["routers"]) == 4)
+    border.daemon.wait_for_output("neighbour_up", 90)
     with half_open(server, phone) as (listener, near):
         wait_for("a question of a gate's length",
-                 lambda: " = 26\n" in calls.read_text() or "\nready\n" in border.daemon.output())
+                 lambda: " = 26\n" in calls.read_text() or "\nready\n" in border.daemon.output(), 90)
         acknowledge(phone, "accept")
         near.send(b"?")
         with listener.accept()[0] as far, near.makefile("rb") as download:
@@ -143,7 +143,7 @@ def test_a_download_that_begins_as_its_borders_next_daemon_takes_over_goes_on(ne
             for _ in range(20):
                 far.sendall(bytes(10000))
                 assert len(download.read(10000)) == 10000
-            net.settle(border)
+            border.daemon.wait_for_output("\nready\n", 90)
             near.send(b"!")
             assert far.recv(1) == b"!"
 

@@ -5,7 +5,7 @@ import select
 
 import pytest
 
-from rig import POOL, Network, Node, Router, Transfer, wait_for
+from rig import POOL, Network, Node, Router, Transfer, holds_for, wait_for
 from rig.border import POOL6
 from rig.open_bug import open_bug, the_bug
 from rig.providers import Connections, Providers, calling, connect
@@ -123,6 +123,17 @@ def test_a_connection_to_a_network_of_two_borders_keeps_its_exit(net: Network, a
             with the_bug():
                 assert select.select([near, far], [], [], 10)[0] == [far] and far.recv(1)
             two.phone.roam(router)
+
+
+@open_bug("it is in no set")
+def test_a_call_to_a_network_of_two_borders_keeps_its_exit(net: Network) -> None:
+    two = TwoOffices(net, OFFICE)
+    with calling(two.office, OFFICE, two.phone) as call:
+        call.wait_for_progress("the start")
+        two.second.reload(uplink_preference=200)
+        two.wait_to_reach(two.twin)
+        with the_bug():
+            holds_for("no other host refuses it", lambda: not call.error, 20)
 
 
 @open_bug("with one border left for the network, no flow decides the exit")

@@ -10,6 +10,7 @@ from rig import POOL, Network, Node, Transfer, holds_for, wait_for
 from rig.border import POOL6, SERVER, SERVER6, add_border
 from rig.open_bug import open_bug, the_bug
 from rig.providers import connect, seen_as
+from rig.void import void
 from rig.waiting import repeating
 from test_beside_other_settings import ip
 from test_border import PUBLIC
@@ -153,6 +154,30 @@ def test_untranslated_ipv4_may_come_back_by_another_border(net: Network) -> None
             assert heard(near, 5)
 
 
+@open_bug("only what comes by the uplink is copied")
+def test_ipv6_may_come_back_by_a_tunnel_beside_another_borders_uplink(net: Network) -> None:
+    server, border, lamp = district(net)
+    other = add_border(net, server, "other", 3, ipv6=POOL6, open_prefixes=["2000::/3"], uplink_preference=50)
+    net.link(other, lamp)
+    net.wire(other, "beside", server, "beside")
+    host = "2001:db8:eeee::1"
+    ip(server, "link set beside master eth0", f"route replace {POOL6} via 2001:db8:ffff::1",
+       f"address add {host} dev lo")
+    ip(other, "-6 address flush dev wan0 scope global", "-6 route flush dev wan0",
+       f"address add 2001:db8:ffff::3 peer {SERVER6} dev beside nodad",
+       f"route add default via {SERVER6} dev beside onlink")
+    phone = online_phone(net, border, lamp)
+    other.start()
+    net.settle(border, other, lamp)
+    near, far = connect(server, host, phone)
+    with near, far:
+        ip(server, f"route add {phone.address6()} via 2001:db8:ffff::3")
+        server.wait_to_ping("2001:db8:ffff::3")
+        far.send(b"news")
+        with the_bug():
+            assert heard(near, 5)
+
+
 def test_a_packets_fragments_stay_together_at_the_narrowest_link(net: Network) -> None:
     line = TwoBorders(net, last_mtu=1280, uplink_check="route")
     with line.flow(line.phone) as (near, far, asker):
@@ -176,6 +201,8 @@ def test_answers_by_another_border_outlast_a_restart_of_the_exit(net: Network) -
             line.first.start()
             net.settle(line.first, line.lamp, line.middle, line.last)
             wait_for("enough answers", lambda: len(arrived) > 20)
+        if not all(arrived) and any(each.number("neighbour_downs") for each in [line.first, line.middle]):
+            void("a daemon was so late that a link went down")
         assert all(arrived)
 
 
