@@ -7,7 +7,7 @@
 ## Its phones stood still
 
 **Cause.** The phones' thread was held up for 18.8 s, and for 5 s just before. It shared the machine with three builds, the linter, emulated machines and the real-time threads of `procs`.
-A mending of seven links, which takes a second, took 18 s. So phones asked for no renewal until their leases were over, answered no probe, and dated ACKs by when they read them.
+A mending of seven links, which takes a second, took 18 s. So phones sent no request until their leases were over, answered no probe, and dated ACKs by when they read them.
 A void run excuses only deadlines, so the rest failed it. Stopping the recorder for 5 s on an otherwise sound run gives the same kinds of finding.
 [The same fault](bug-audit-starves-its-phones.md) had been mended by giving the audit the machine. A later change put it beside the busy stages again, to shorten `./test`.
 
