@@ -31,4 +31,13 @@ If nothing else breaks, the audit ends with status 4 and the test counts as an e
 
 **Tests.** `test_a_known_issue_is_an_expected_failure_and_hides_no_other`, and the check's doctored record.
 
-**Guessed wrongly.** All three refusals were first put down to the late recorder. The first came before it was late.
+## What repeated runs then showed
+
+Of 39 routed runs on a busy machine, 25 held, five were void, seven met that known issue, and two failed otherwise. All 13 with NAT held.
+
+- One met [a new bug](bug-thrown-off-while-asking.md#open-one-with-a-winning-lease), which is now a second expected failure.
+- In one, a packet for the far uplink died at a link that had just been cut, and the audit did not see that the cut lay on its path. The tracer had put the uplink second in each path, since a border takes a packet in again after unwrapping it.
+  And a packet that left by the near uplink was taken to show the router's only way out, though a flow keeps its exit. The tracer now counts only the first entry from outside the mesh, and each uplink has a way of its own
+  (`test_a_packet_that_leaves_by_one_uplink_shows_no_way_to_another`).
+
+**Guessed wrongly.** CI's three refusals were all first put down to the late recorder. The first came before it was late.

@@ -13,3 +13,11 @@
 **Cost.** A loser that arrives and stays silent is told after 5 to 6 s, not 0.7. It gets no packets meanwhile.
 
 **Test.** `ALoserThatArrivesInSilenceHasTimeToRepeatItsRequest`. The audit is unchanged.
+
+## Open: one with a winning lease
+
+**Found by** the audit, in one of 39 short routed runs. After a blackout a phone asked by INIT-REBOOT at one router, and was at the next 40 ms later. The first router's location had the higher version.
+The second probed, had no answer from a phone that had no address yet, and threw it off after 0.7 s. It kept its lease.
+
+To the second router that is a sleeper, which must be reached within 2 s. Only the first knows that the phone is asking, so a fix needs a new word in the handover. None was tried.
+`APhoneThatRoamsWhileItAsksIsNotThrownOff` is expected to fail, and so is the audit's `address_kept.asker_stays`.

@@ -345,6 +345,15 @@ def test_a_cut_beside_a_router_excuses_it_until_a_packet_shows_its_way(shown: bo
     assert fails("roam_reached.probe", record) == shown
 
 
+@pytest.mark.parametrize("uplinks", [[0], [0, 11]])
+def test_a_packet_that_leaves_by_one_uplink_shows_no_way_to_another(uplinks: list[int]) -> None:
+    record = promenade()
+    record.uplinks = uplinks
+    record.faults.insert(-1, Fault(57.1, "cut", 4, 5))
+    record.probes = [probe(t, 0, INTERNET, 4, INTERNET, t != 57.5) for t in (56, 57.2, 57.5, 58)]
+    assert fails("roam_reached.internet", record) == (uplinks == [0])
+
+
 @pytest.mark.parametrize("echoes", [1, 2])
 def test_a_connection_may_wait_on_after_one_echo_but_not_once_it_flows(echoes: int) -> None:
     record = promenade()

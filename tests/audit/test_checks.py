@@ -48,6 +48,9 @@ def starve(record: Record) -> None:
 
 
 DOCTORS: dict[str, Doctor] = {
+    "address_kept.asker_stays": seen(
+        Sight(64, 0, "left", 1), Sight(64.5, 0, "associated", 2, bound=False), Sight(64.51, 0, "asked", 2, A),
+        Sight(64.6, 0, "left", 2), Sight(64.7, 0, "associated", 3), Sight(65.4, 0, "deauth", 3, A)),
     "address_kept.holder": said(65, 7, firm_row(65, A, 4, 60, 7)),
     "address_kept.not_refused": seen(nak(65, 0, 1, A)),
     "address_kept.packets": lambda record: record.probes.append(Probe(65, 1, 0, 11, -1, taker=4, taken_at=7)),

@@ -76,7 +76,10 @@ class Tracer:
         self._pipe.send(None)
         hops, record.loops = self._pipe.recv()
         for number, seen in hops.items():
-            record.probes[number] = record.probes[number]._replace(path=tuple(at for _, at in sorted(seen)))
+            probe = record.probes[number]
+            # A border takes a packet in a second time once it has unwrapped it.
+            path = tuple(at for age, at in sorted(seen) if age or at == probe.start)
+            record.probes[number] = probe._replace(path=path)
 
     def close(self) -> None:
         self._process.kill()

@@ -5,7 +5,7 @@ import functools
 import itertools
 from collections import defaultdict
 
-from .record import Fault, Record
+from .record import INTERNET, Fault, Record
 
 SEEN_S = 3  # on each side of a fault
 
@@ -24,14 +24,17 @@ class Ways:
             ways = self._seen if probe.arrived else self._lost
             for step, router in enumerate(probe.path):
                 ways[router, probe.goal].append((probe.t, tuple(probe.path[step:])))
+        self._uplinks = record.uplinks
         self.hit = functools.cache(self._hit)
 
     def unseen_beside(self, router: int, goal: int, fault: Fault, t: float) -> bool:
-        """One of the router's own links was cut, and no packet has shown since that its way is another."""
+        """One of the router's own links was cut, and no packet has shown since that its way is another.
+        It has a way to each uplink, since a flow keeps its exit."""
         seen = self._seen[router, goal]
         first, last = (bisect.bisect(seen, at, key=lambda way: way[0]) for at in (fault.t, t))
-        return fault.what == "cut" and router in (fault.router, fault.peer) and router != goal \
-            and fault.t < t and first == last
+        ends = {*self._uplinks} if goal == INTERNET else {goal}
+        return fault.what == "cut" and router in (fault.router, fault.peer) and fault.t < t \
+            and bool(ends - {router, *(path[-1] for _, path in seen[first:last])})
 
     def _hit(self, start: int, goal: int, fault: Fault) -> bool:
         """A fault counts as a hit unless packets went that way before and after it, and none by its place."""

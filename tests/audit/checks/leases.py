@@ -4,7 +4,7 @@ import itertools
 import math
 
 from ..claims import ROUNDING_S
-from ..holds import Hold, Stay
+from ..holds import MISSED, Hold, Stay
 from ..kinds import AWAKE_S
 from ..record import Fault, Record, Sight
 from ..share import in_doubt, long_gone, share_of, steward_of
@@ -179,6 +179,16 @@ def asked_where_it_is(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
     return not awake and (place_in_doubt(case, hold.phone, stay, t) or other_lost)
 
 
+def taken_for_a_sleeper(case: Inquiry, hold: Hold, deauth: Sight) -> bool:
+    """It has roamed in the middle of a DHCP exchange, has yet to ask again, and its place is in doubt."""
+    stay = next((stay for stay in case.holds.stays[hold.phone] if stay.start < deauth.t <= stay.end), None)
+    before = [sight.saw for sight in case.holds.sights[hold.phone]
+              if sight.t < deauth.t and sight.saw not in MISSED]
+    return deauth.saw == "deauth" and before[-3:] == ["asked", "left", "associated"] and stay is not None \
+        and stay.online > deauth.t and place_in_doubt(case, hold.phone, stay, deauth.t) \
+        and not case.rivals(hold, deauth.router, deauth.t)
+
+
 def may_be_thrown_off(case: Inquiry, hold: Hold, deauth: Sight) -> bool:
     """A router clears a phone that has roamed away from its access point's list, and may cross its return."""
     t, router = deauth.t, deauth.router
@@ -207,7 +217,11 @@ def check_endings(case: Inquiry) -> None:
             refusals.append(hold.ending)
         case.verdict.checked["address_kept.not_refused"] += not refusals
         for refusal in refusals:
-            check_refusal(case, hold, refusal)
+            if taken_for_a_sleeper(case, hold, refusal):
+                case.require("address_kept.asker_stays", False, refusal.t,
+                             f"router {refusal.router} threw {hold} off before it asked again", hold)
+            else:
+                check_refusal(case, hold, refusal)
         if hold.ending and not case.has_lost(hold, hold.acks[-1].router, hold.end):
             half = hold.end - hold.acks[-1].lease_s / 2
             stay = case.standing(hold, half, hold.end - FLIGHT_S)

@@ -498,6 +498,17 @@ TEST_F(SleepersExpectedToFail, APhoneThatHasOnlyJustReturnedIsNotThrownOff) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(guest.thrown_off, 0), "thrown_off");
 }
 
+// It answers no probe until it has its ACK, and the two routers date its visits alike.
+TEST_F(SleepersExpectedToFail, APhoneThatRoamsWhileItAsksIsNotThrownOff) {
+  run(5s);
+  guest.awake = false;
+  roam(guest, 2);
+  ask_for_lease(guest);
+  roam(guest, 1);
+  run(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(guest.thrown_off, 0), "thrown_off");
+}
+
 // The phone's side has been off, so its clock dates the roam before the other side's last sighting.
 TEST_F(SleepersExpectedToFail, AMergeAfterAPowerCutTakesNoRouteFromAPhoneThatCrossed) {
   split();
