@@ -89,3 +89,17 @@ An admission from between them ended early at the merge, since nothing could dat
 **Test.** `AGiverThatWasOffUndoesNoOrderOfTheLastReleases`.
 
 **Open.** An admission that was given while the clock was behind is rightly moved. If the router that moves it has missed 0.5.0's next order, it still undoes that one. `AnEndingOfTheLastReleasesBeatsAnAdmissionThatMovesWithTheClock` is expected to fail. A moved record would have to say where its end had been, and 0.5.0 would take it all the same.
+
+## A jump that came from 0.5.0 moved nothing after a restart
+
+**Found by** the desk tester (a model), on real daemons. A router was cut off and dark for a minute, confirmed an admission of 55 s, restarted its daemon and met one of 0.5.0. The admission ended at once.
+
+**Cause.** With no stamp beside the jump, only a daemon's own orders were moved, and a restart forgets which those are. But its order clock had run on, so it knew the admission's age.
+
+**Fix.** That age is used whenever the router knows the stamp's era.
+
+**Cost.** More admissions are moved beside 0.5.0, so the open case above has more chances. It needs a missed order too.
+
+**Test.** `TheLastReleasesClockMovesOnlyWhatWasGivenSinceAPowerCut`.
+
+**Open.** After a second power cut the age is unknown, and the admission still ends early. `AnAdmissionOutlastsASecondPowerCutAndAMergeWithTheLastRelease` is expected to fail.

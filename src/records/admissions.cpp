@@ -89,7 +89,8 @@ std::optional<Record> redated_admission(const RecordSet& records, const Record& 
   if (!admission.own) {
     // Its stamp shows how much of its length is left, by whichever clock its end was chosen.
     const Duration age = records.stamp().time - given_at.value_or(order.stamp().time);
-    if (!jump.with_stamp || !order.stamped() || order.until == 0 || age < 0s) return std::nullopt;
+    if ((!jump.with_stamp && !given_at) || !order.stamped() || order.until == 0 || age < 0s)
+      return std::nullopt;
     const Duration owed = records.clock() - age + Seconds(order.length) - Seconds(order.until);
     if (owed < move - OrderClock::kSlack) move = owed;
     if (move < kWorthRedating) return std::nullopt;

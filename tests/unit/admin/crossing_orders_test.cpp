@@ -421,6 +421,21 @@ TEST(SavedOrders, AGiverThatWasOffUndoesNoOrderOfTheLastReleases) {
   EXPECT_EQ(minutes_left(restarted), 24 * 60 - 3);
 }
 
+TEST(SavedOrders, TheLastReleasesClockMovesOnlyWhatWasGivenSinceAPowerCut) {
+  LoneSet giver;
+  giver.set.consult_wall_clock(24h, true);
+  admit(giver.set, visitor(1), 3h);
+  LoneSet restarted;
+  load(restarted, giver);
+  restarted.set.consult_wall_clock(26h, true);
+  admit(restarted.set, visitor(2), 1h);
+  LoneSet beside(3);
+  meet(beside, restarted);
+  beside.set.hear_clock(beside.set.clock() + 2h);
+  EXPECT_EQ(minutes_left(beside, 1), 60);
+  EXPECT_EQ(minutes_left(beside, 2), 60);
+}
+
 TEST(SavedOrders, BothFilesAreJoinedForTheLastRelease) {
   constexpr records::Form kPlain = records::Form::plain;
   LoneSet portal;

@@ -27,6 +27,16 @@ TEST(OrdersExpectedToFail, AnAdmissionWithNoWallClockOutlastsARestartAndAMerge) 
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(admitted(restarted)), "admitted");
 }
 
+TEST(OrdersExpectedToFail, AnAdmissionOutlastsASecondPowerCutAndAMergeWithTheLastRelease) {
+  LoneSet portal;
+  portal.set.consult_wall_clock(24h, true);
+  admit(portal.set, visitor(1), 1h);
+  LoneSet restarted;
+  const records::ExpiringFile loaded(restarted.set, records::ExpiringFile(portal.set, {}).whole());
+  restarted.set.hear_clock(2h);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(admitted(restarted)), "admitted");
+}
+
 // 0.5.0's tidemeshctl restores only the plain file.
 TEST(OrdersExpectedToFail, TheLastReleasesToolRestoresTheLatestAdmissions) {
   constexpr size_t kVisitors = 60;
