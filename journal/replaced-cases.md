@@ -437,3 +437,8 @@ Every test that the known issues name exists.
 | A connection of 0.5.0 outlasts a blink | It has the usual 30 s, in place of the 3 s that it had as an expected failure. |
 | Answers by another border outlast a restart | A loss is void if a link went down that the restart did not take down. That happened with twelve tests on one core. |
 | An uplink that loses one address keeps the connections of another | The lost connection has 60 s for its reset, in place of 15. The old limit demanded that [the address be given up too soon](bug-uplink-blink-resets-all.md). A new test has a replaced address given up at once. |
+
+## A prefix from a backup, in the audit
+
+The act `restore` broke `lease_known.in_table` on seeds 2 and 4. The restored router was alone, and advertised an IPv6-only phone's prefix for about 2 s beyond its lease, since it could not date the backup. That is [a stated limit](../docs/promises.md#limits).
+The check now allows such an advertisement the time since that router stopped, and nothing to any other (`test_a_prefix_from_a_backup_outlasts_its_lease_only_by_the_downtime`).

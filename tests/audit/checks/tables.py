@@ -5,7 +5,7 @@ from collections import defaultdict
 
 from ..claims import LIVE
 from ..holds import Hold
-from ..record import Lease, Table
+from ..record import Lease, Sight, Table
 from ..truth import MERGE_S
 from .inquiry import COUNTED, FLIGHT_S, Inquiry
 
@@ -60,12 +60,22 @@ def plainly_right(case: Inquiry, table: Table, hold: Hold, rows: list[Lease]) ->
         and all(ack.t + ack.lease_s <= table.until + rows[0].remaining_s for ack in hold.running(table.t))
 
 
+def undated(case: Inquiry, ack: Sight) -> float:
+    """A lone router advertises a backup's prefixes as if no time had passed since the backup."""
+    own = [fault for fault in case.record.faults if fault.router == ack.router and fault.t < ack.t]
+    starts = [fault for fault in own if fault.what == "start"]
+    if ack.saw != "advertised" or not starts or starts[-1].disk != "restored" \
+            or len(case.truth.at(ack.t).fragment[ack.router]) > 1:
+        return 0
+    return ack.t - max(fault.t for fault in own if fault.what == "stop")
+
+
 def check_lease(case: Inquiry, table: Table, hold: Hold, rows: list[Lease]) -> None:
     ack = case.known(table.router, hold, table.t)
     if not ack or table.until >= ack.t + ack.lease_s - 1:
         return
     left = max((row.remaining_s for row in rows if row.phone == hold.phone), default=None)
-    whole = left is not None and left >= ack.t + ack.lease_s - table.until - 2
+    whole = left is not None and left >= ack.t + ack.lease_s - table.until - 2 - undated(case, ack)
     died = case.truth.death(ack.router, ack.t) <= table.t
     case.require("lease_saved.outlives_granter" if died else "lease_known.in_table", whole, table.t,
                  "" if whole else f"{hold}, acknowledged at t={ack.t:.2f} by router {ack.router}, is "
