@@ -58,3 +58,23 @@ Pacing was not the cause, and two more guesses were wrong: asking borders on a d
 | 0.5.0 | 690 | 129 | 121 |
 | After [a second attempt](late-daemons-in-a-storm.md#a-second-attempt-which-did-not-end-it) | 520 | 50 | **354** |
 | 796691e5 | 438 | 68 | **248** |
+
+## A storm on 1,200 real daemons
+
+`bench/full-size storm 101`, in turns, each release under its own lab, on 32 otherwise idle cores. "After" is d652164d. All six runs were void: a daemon waited about 1 s for a core at the storm's peak.
+So the figures show how each release does when processor time runs out. **The fixes make that worse.**
+
+| | 0.5.0 | After |
+|---|---|---|
+| `roam_reached` broken | 859; 636; 887 | **2,955; 3,964; 6,241** |
+| `connection_kept` broken | 847; 622; 883 | **2,805; 3,252; 5,322** |
+| `lease_known` broken | 0; 1; 0 | 0; 5; 0 |
+| Loops | 1; 1; 0 | 7; 3; 6 |
+| Gap at p50, ms | 14; 16; 14 | 19; 27; 24 |
+| Gap at p99, ms | 825; 1,098; 752 | **1,276; 5,962; 8,594** |
+| Longest gap, s | 2.3; 3.8; 1.9 | In each run, a roam's gap was not seen to end |
+| Cores for all daemons | 11.4; 12.7; 12.2 | 15.2; 16.4; 15.5 |
+| Memory of the mean router; of the largest, MB | 10.9; 16.4 | 12.4; 20.1 |
+| Flash a day at that rate, MB | 62; 68; 66 | 268; 277; 268 |
+
+The daemons take 27% more processor time, on a machine that had none to spare. Which fixes cost it was not measured, nor how much of the extra lateness follows from that alone.
