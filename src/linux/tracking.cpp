@@ -14,6 +14,8 @@ constexpr int kReviewedAtOnce = 512;
 constexpr size_t kShares = 64;  // of a table that is nearly full
 // Connections wait less for a border that is cut off, and a merge has brought its renewals by then.
 constexpr Duration kSettleTime = 2min;
+// As long as connections wait for a lost exit.
+constexpr Duration kAddressIsAwaited = 35s;
 
 // What has never been written reads as zeros.
 template <typename T>
@@ -50,7 +52,7 @@ void Tracking::configure(const Settings& settings) {
   quiet_ = settings.tentative_lease() / 2;
 }
 
-void Tracking::set_public_addresses(const std::set<Prefix>& addresses, bool final) {
+void Tracking::set_public_addresses(Time now, const std::set<Prefix>& addresses, bool replaced) {
   auto& known = saved_.public_addresses;
   for (const Prefix& each : addresses) {
     auto* free = std::ranges::find(known, Ipv4{});
@@ -59,9 +61,16 @@ void Tracking::set_public_addresses(const std::set<Prefix>& addresses, bool fina
     write_at(file_, 0, saved_);
   }
   lost_addresses_.clear();
-  for (const Ipv4 address : known) {
-    if (final && address != Ipv4{} && !addresses.contains(Prefix::of(address, 32)))
-      lost_addresses_.insert(address);
+  for (size_t i = 0; i < known.size(); ++i) {
+    const bool gone = known[i] != Ipv4{} && !addresses.contains(Prefix::of(known[i], 32));
+    uint32_t& until = saved_.awaited_until[i];
+    if (gone != (until != 0)) {
+      until = gone ? second_of(now + kAddressIsAwaited) : 0;
+      write_at(file_, 0, saved_);
+    }
+    // With no other address, the firewall may still give this one out.
+    if (gone && (replaced || (!addresses.empty() && second_of(now) >= until)))
+      lost_addresses_.insert(known[i]);
   }
 }
 

@@ -20,8 +20,8 @@ class Tracking {
 
   void on_event(const Event& event);
   void configure(const Settings& settings);
-  // They are `final` once the uplink is routed and translates without the others, which may else come back.
-  void set_public_addresses(const std::set<Prefix>& addresses, bool final);
+  // Any other may come back for a while, unless a new one has `replaced` it.
+  void set_public_addresses(Time now, const std::set<Prefix>& addresses, bool replaced);
   void on_uplink_down() { blinked_ = true; }
   bool has_translated_to(Ipv4 address) const {
     return std::ranges::count(saved_.public_addresses, address) != 0;
@@ -47,6 +47,7 @@ class Tracking {
     std::array<Ipv4, 62> public_addresses{};
     std::array<FarHosts::Saved, 2> far_hosts{};
     uint32_t none_masqueraded = 0;
+    std::array<uint32_t, 62> awaited_until{};  // a second, for each of those addresses that has gone
   };
 
   off_t place_of(Ipv4 address) const;

@@ -131,19 +131,16 @@ Time Uplink::poll(Time now) {
     }
     due = std::min(due, family.due);
   }
-  tracking_.set_public_addresses(surroundings_.uplink_addresses, addresses_are_final(now));
+  tracking_.set_public_addresses(now, surroundings_.uplink_addresses, has_new_address());
   tell();
   return due;
 }
 
-// An address that has gone may come back, unless a new one has taken its place, or connections have given up.
 // A private one may be only for the modem's page, so the uplink must work with it.
-bool Uplink::addresses_are_final(Time now) const {
-  const auto takes_its_place = [&](const Prefix& each) {
+bool Uplink::has_new_address() const {
+  return std::ranges::any_of(successors_, [&](const Prefix& each) {
     return !is_private(each) || families_.front().proved > readdressed_ + 1s;
-  };
-  return std::ranges::any_of(successors_, takes_its_place) ||
-         (!surroundings_.uplink_addresses.empty() && now > readdressed_ + 35s);
+  });
 }
 
 // With only the exits that the firewall lets phones take.

@@ -76,7 +76,7 @@ class Uplink {
   bool ping(const Family& family, const RouteOut& route, uint16_t subject);
   void on_answer(const UplinkProbe::Echo& echo);
   void note(Family& family, std::string_view text) const;
-  bool addresses_are_final(Time now) const;
+  bool has_new_address() const;
   void tell();
   void update_firewall();
   void list_ipv6_borders();

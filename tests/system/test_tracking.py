@@ -72,6 +72,26 @@ def test_a_second_public_address_may_be_gone_for_a_while(net: Network) -> None:
         assert near.recv(9) == b"news"
 
 
+@pytest.mark.long
+def test_a_lost_address_is_given_up_though_the_daemon_keeps_restarting(net: Network) -> None:
+    server, border, lamp = district(net)
+    ip(server, f"address add {WEB}/24 dev eth0")
+    ip(border, f"address add 203.0.113.1 peer {WEB} dev wan0")
+    phone = online_phone(net, border, lamp)
+    with phone.socket(kind=socket.SOCK_DGRAM) as near, server.socket(kind=socket.SOCK_DGRAM) as far:
+        far.bind((WEB, 0))
+        wait_for("the call", lambda: seen_as(near, far)[0] == "203.0.113.1")
+        ip(border, f"address delete 203.0.113.1 peer {WEB} dev wan0")
+
+        def has_moved_after_a_restart() -> bool:
+            border.stop()
+            net.start(border)
+            phone.wait_to_ping(SERVER)
+            return seen_as(near, far)[0] == PUBLIC
+
+        wait_for("the other address", has_moved_after_a_restart, 120)
+
+
 @pytest.mark.parametrize("network", ["192.0.2", "192.168.100"], ids=["public", "private"])
 def test_translations_end_at_once_with_an_address_that_is_replaced(net: Network, network: str) -> None:
     """The new one is added first, as OpenWrt does it."""
