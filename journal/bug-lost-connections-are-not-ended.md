@@ -51,6 +51,7 @@ The probes' cost was within the noise: four small storms broke `roam_reached` 29
 ## Still open
 
 - **A restart of the phone's router** (the phones tester, a model). The kernel's set says that a flow waits, but not since when, so the reset comes up to 35 s late.
+- **A UDP listener that has not sent by the end of its wait** (the same tester). Its phone is then probed no more, so a later roam begins the wait again. To probe for every ended flow would bring the storm's load back.
 - **An absence while any border is off** (the explorer). The phone cannot have used an exit that stayed in this router's reach. But a departed phone's waits are not reviewed, so to keep them could end a connection whose provider was back meanwhile.
 - **A listener whose ends no router in reach has.** The tester who kept the record (a model) saw some 70 such hangs in three recordings, and 0.5.0 has them too. Either its router lost power with its border,
   or it walked across a split. No fix was tried. Borders could copy the ends of lasting connections to each other, as they do calls, but they keep only fingerprints, and connections are far more numerous.

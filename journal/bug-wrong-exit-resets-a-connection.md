@@ -36,3 +36,5 @@ The spill's rule is always on, since no router knows whether 0.5.0 still runs so
 
 **A seed that still fails.** In `explore --exits`, seed 8201706 corrupts the hints during a handshake, while a border is dead, and five SYNs get no answer. It holds without that step.
 By reading, the hint names the dead border. The lab writes it straight into the kernel, so no review drops it, as one does a hint that is handed over.
+
+**Still open.** `stale-exit-from-an-earlier-visit`, from the explorer, resets a download with plain routes, on 60 seeds of 60. It holds with anchored ones, and without any one of its three restarts. Real daemons held on six runs, of which two were void. It was not traced.

@@ -247,6 +247,18 @@ TEST_F(Waiting, HasThePhoneProbedForAStreamThatCameUntilItsExitWasLost) {
   EXPECT_GE(probes_, 9);
 }
 
+using WaitingExpectedToFail = Waiting;
+
+// Or its next roam begins the wait again.
+TEST_F(WaitingExpectedToFail, AListenersPhoneIsProbedUntilItHasBeenTold) {
+  say(0, Upstream::down);
+  Flow& stream = net_.host(kLamp).every_phones_flows.emplace_back(Flow{kCall, west_, 1s, State::waiting});
+  start_exits().on_arrived({kAddress, kPhone});
+  for (int second = 0; second < 60; ++second, stream.idle += 1s) net_.run(1s);
+  EXPECT_GE(probes_, 30);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(probes_, 55), "probes_");
+}
+
 TEST_F(Waiting, ARefusedConnectionIsResetInTimeThoughItsPhoneRoamsAndABorderIsOff) {
   exits::Exits& exits = start_exits();
   net_.kill(0);
