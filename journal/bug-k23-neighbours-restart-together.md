@@ -46,3 +46,17 @@ A phone whose location is from over a second after the start does not follow an 
 
 By reading, a detour ends 300 ms after its link is down, and the new daemon offers no route until it has caught up. In the last column the old daemon was still running.
 `link-fails-while-the-way-round-restarts` is expected to fail, and does on 20 seeds of 20. No fix was tried.
+
+## An old location that comes after the take-over
+
+**Found by** the record's tester (a model), on four real daemons in a line. Three restarts overlapped, and a phone that stood still lost 3.5 s.
+
+**Cause.** A daemon took over with an inherited trail, and without that phone's location. When a neighbour brought it, it was taken for news that the trail's next hop might lack, and the address was dropped.
+
+**Fix.** It is judged as it would have been at the take-over: one from before the start, for the same router, follows the trail. Its version now dates it, since it is learnt late.
+
+**Cost.** A version is that of a sighting, and may be older than its publication. By reading, a phone that left and came back unseen during the restarts could have its packets loop until the next hop has caught up.
+
+**Test.** `old-location-comes-after-a-trail-is-inherited` lost 3.5 s on 20 seeds of 20, and now loses nothing.
+
+**Not traced.** With two daemons, the tester once saw a router drop a phone for 2.2 s, which seemed to have renewed while a daemon was away.

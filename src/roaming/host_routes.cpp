@@ -84,8 +84,11 @@ void HostRoutes::on_moved(Ipv4 address, Location after) {
   if (const auto old = off_trail_.extract(address)) off_trail_by_anchor_.erase({old.mapped(), address});
   provisional_.erase(address);
   if (!after.known()) return context_.host.forwarding().drop_host(address);
+  const auto inherited = inherited_.find(after.anchor);
+  const bool stayed = inherited != inherited_.end() &&
+                      std::ranges::binary_search(inherited->second, address) && predates_start(after);
   // With no next hop, it came from any neighbour, so the one that a trail leads to may lack it.
-  if (!flood_.next_hop(after.anchor) && mesh_.has_trail(after.anchor)) {
+  if (!stayed && !flood_.next_hop(after.anchor) && mesh_.has_trail(after.anchor)) {
     await_next_hop(address, after.anchor);
     return context_.host.forwarding().drop_host(address);
   }
@@ -183,6 +186,12 @@ void HostRoutes::on_restarted(std::map<Ipv4, Mac> delivered) {
   });
 }
 
+// Otherwise the phone may have been elsewhere meanwhile, and a router on the trail may know only of that.
+bool HostRoutes::predates_start(Location location) const {
+  const Duration age = std::max<Duration>(table_.age(location), table_.clock().since(location.version));
+  return age + kClockError >= context_.now - context_.started;
+}
+
 void HostRoutes::inherit(const Preserved& last, const std::vector<Anchor>& trails) {
   if (!anchored() || trails.empty()) return;
   std::vector<Anchor> renamed;
@@ -199,10 +208,8 @@ void HostRoutes::inherit(const Preserved& last, const std::vector<Anchor>& trail
   };
   for (const Anchor anchor : trails) {
     for (const Move& move : table_.moves_after(anchor, 0)) {
-      // The phone may have been elsewhere meanwhile, and a router on the trail may know only of that.
       const Location location = table_.location(move.address);
-      const bool stayed = trail_of(move.address) == anchor &&
-                          table_.age(location) + kClockError >= context_.now - context_.started;
+      const bool stayed = trail_of(move.address) == anchor && predates_start(location);
       stayed ? follow(move.address, location) : on_moved(move.address, location);
     }
   }

@@ -54,6 +54,7 @@ class HostRoutes {
   void await_next_hop(Ipv4 address, Anchor anchor);
   void disinherit(Anchor anchor);
   void add_kept_off_trail(Anchor anchor, std::vector<Move>& moves);
+  bool predates_start(Location location) const;
   void follow(Ipv4 address, Location location);
   bool dropped(Ipv4 address) const;
   void release(const Move& move);
