@@ -22,6 +22,8 @@ An address that changes hands sooner, at a merge, is still not noticed until the
 
 The phones tester (a model) found that this failed while packets still came for the last holder. The sweep was put off by moving the lease's end, so a border whose daemon then stopped stayed open for up to a minute.
 Such an end is now marked as past (`test_a_stream_for_the_last_holder_keeps_no_stopped_border_open`). So that address's next holder gets no answers while the daemon is stopped.
+Nor does a phone that has renewed beyond a split and come back, as a tester of the fix (a model) showed: it lost 1.3 s at a clean restart, and 9 s at a stop of 8 s. Nothing was reset. The fix stays, since the leak was worse.
+To tell the two apart, a border would have to date a flow's two directions separately. There is no test, since a new location of that phone opens the address again, and its timing could not be fixed.
 
 **After a run of 0.5.0** the file was out of date, and the next update ended the present holders' connections. The file now says until when it was kept, and is emptied if a daemon ran later.
 

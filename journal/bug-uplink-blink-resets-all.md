@@ -12,7 +12,7 @@ Now 35 s must pass, or a new address come: a public one, or a private one with w
 At first a restart, or any other change of address, began the 35 s again (found by the phones tester, a model). Each address now has its own deadline, in `control.tracked`.
 
 **Cost.** Until an old address's translations are deleted, a rule drops their packets. That is a lookup for each IPv4 packet that leaves; not measured.
-The connections of an address that is removed for good, with no successor, now hang for 35 s in place of 1 s.
+The connections of an address that is removed for good, with no successor, now hang for 35 s in place of 1 s. So do those of one whose successor came over a second earlier.
 
 Connections that began under 0.5.0 needed [a fix of their own](bug-blink-ends-masqueraded-connections.md).
 
