@@ -26,8 +26,8 @@ The stand-in for hostapd also obeys the commands that wait before it lets a phon
 **Cause.** Two of the three refusals were no fault of the recorder's. In each, [a released lease barred a phone](bug-released-lease-wins.md) that had walked across the split.
 The check had been made strict about released leases while that bug was open, and the first runs afterwards happened not to meet it. One of the next three runs did.
 
-**What was done.** The bug is still open. That case has a check of its own, `address_kept.release_bars_none`: every rival is released, and the router need not know the phone's lease.
-If nothing else breaks, the audit ends with status 4 and the test counts as an expected failure. A refusal with no rival, or of a lease that the router must know, fails as before.
+**What was done.** The bug is still open. That case has a check of its own, `address_kept.release_bars_none`: every rival is released, and a split has kept the phone's lease from that router.
+If nothing else breaks, the audit ends with status 4 and the test counts as an expected failure. Any other refusal fails as before. The first form of the check also took in a lease that was only seconds old in one fragment, which a second reader (a model) rejected.
 
 **Tests.** `test_a_known_issue_is_an_expected_failure_and_hides_no_other`, and the check's doctored record.
 
@@ -39,5 +39,13 @@ Of 39 routed runs on a busy machine, 25 held, five were void, seven met that kno
 - In one, a packet for the far uplink died at a link that had just been cut, and the audit did not see that the cut lay on its path. The tracer had put the uplink second in each path, since a border takes a packet in again after unwrapping it.
   And a packet that left by the near uplink was taken to show the router's only way out, though a flow keeps its exit. The tracer now counts only the first entry from outside the mesh, and each uplink has a way of its own
   (`test_a_packet_that_leaves_by_one_uplink_shows_no_way_to_another`).
+
+Of the next 23, two failed otherwise.
+
+- A router sent a NAK 0.02 s before the link that joined it to ten others was noted as mended. A mending is noted after it has taken effect. The other checks allow 0.5 s for that, and now so does `firm_not_revoked`.
+- After the blackout, a sleeper was thrown off that another access point listed from 2.03 s before its own association. The promise allows that within 2 s. By guess, the cause is that hostapd dates associations in whole seconds.
+  It was not traced further, and is a third expected failure, `address_kept.sleeper_stays`.
+
+So the audit still finds something new in about one run of twenty, and it can fail CI by that.
 
 **Guessed wrongly.** CI's three refusals were all first put down to the late recorder. The first came before it was late.

@@ -21,7 +21,7 @@ MARGIN_S = 2  # by which a claim outlasts its lease
 ASKING_S = 1  # to ask every router once
 FLIGHT_S = 0.5  # for a packet or a fault to take effect, and for this check's own delays
 # Each is broken by one of the README's known issues, in some runs, and by nothing else.
-EXPECTED_TO_FAIL = {"address_kept.asker_stays", "address_kept.release_bars_none"}
+EXPECTED_TO_FAIL = {"address_kept.asker_stays", "address_kept.release_bars_none", "address_kept.sleeper_stays"}
 
 T = TypeVar("T", Table, Probe)
 

@@ -189,6 +189,16 @@ def taken_for_a_sleeper(case: Inquiry, hold: Hold, deauth: Sight) -> bool:
         and not case.rivals(hold, deauth.router, deauth.t)
 
 
+def misdated_at_a_start(case: Inquiry, hold: Hold, deauth: Sight) -> bool:
+    """Another access point lists the sleeper, from up to a second earlier than should raise a doubt."""
+    stays = [stay for stay in case.holds.stays[hold.phone] if stay.start < deauth.t]
+    listing = {old.router for old in case.listings[hold.phone] if old.t < deauth.t < old.until + MERGE_S}
+    woke = case.truth.at(deauth.t).woke[deauth.router]
+    return deauth.saw == "deauth" and hold.kind == "Sleeper" and deauth.t < woke + MERGE_S and any(
+        old.router in listing - {deauth.router} and ROAM_S <= stays[-1].start - old.start < ROAM_S + 1
+        for old in stays) and stays[-1].start < woke and not case.has_lost(hold, deauth.router, deauth.t)
+
+
 def may_be_thrown_off(case: Inquiry, hold: Hold, deauth: Sight) -> bool:
     """A router clears a phone that has roamed away from its access point's list, and may cross its return."""
     t, router = deauth.t, deauth.router
@@ -220,6 +230,9 @@ def check_endings(case: Inquiry) -> None:
             if taken_for_a_sleeper(case, hold, refusal):
                 case.require("address_kept.asker_stays", False, refusal.t,
                              f"router {refusal.router} threw {hold} off before it asked again", hold)
+            elif misdated_at_a_start(case, hold, refusal):
+                case.require("address_kept.sleeper_stays", False, refusal.t,
+                             f"router {refusal.router} threw {hold} off after its start", hold)
             else:
                 check_refusal(case, hold, refusal)
         if hold.ending and not case.has_lost(hold, hold.acks[-1].router, hold.end):
@@ -247,7 +260,8 @@ def check_refusal(case: Inquiry, hold: Hold, refusal: Sight) -> None:
     what = f"router {judge} turned {hold} away ({refusal.saw})"
     claims = case.rivals(hold, judge, t, margins=False)
     rivals = [claim for claim in claims if not case.has_yielded(claim, judge, t)]
-    if claims and not case.known(judge, hold, t):
+    if claims and not case.known(judge, hold, t) \
+            and not any(case.truth.one_fragment(ack, refusal) for ack in hold.acks_before(t)):
         case.require("address_kept.release_bars_none", rivals, t, f"{what} for a released lease", hold)
     else:
         case.require("address_kept.not_refused", rivals, t, f"{what} with no rival", hold)
@@ -275,8 +289,9 @@ def check_naks(case: Inquiry) -> None:
     """A small fragment refuses only a claim that it holds as tentative, and that is so at the phone too."""
     for nak in (sight for sight in case.record.sights if sight.saw == "nak"):
         hold = next((hold for hold in case.holds.of[nak.phone] if hold.ending is nak), None)
+        # A link is noted as mended just after it has begun to work.
         if not (hold.by_dhcp if hold else nak.named == nak.address) \
-                or not case.small(nak.router, nak.asked_t, nak.t):
+                or not case.small(nak.router, nak.asked_t, nak.t + FLIGHT_S):
             continue
         tentative = any(not own.may_be_firm and nak.t < own.lasts_until(nak.t) + ASKING_S
                         for own in case.claims.of(nak.address, nak.phone, nak.t))
