@@ -48,6 +48,14 @@ std::string obstacle_in(const Json& status) {
   return {};
 }
 
+// A mesh interface with no neighbour may be lost at no cost.
+Condition condition_to_keep(const Json& status, Router& router) {
+  return Condition::of(status, [&](InterfaceId interface) {
+    return std::ranges::any_of(router.neighbours(),
+                               [&](const NeighbourView& each) { return each.at.interface == interface; });
+  });
+}
+
 std::pair<dev_t, ino_t> mount_of(const std::string& folder) {
   struct stat status {};
   stat(folder.c_str(), &status);
@@ -340,10 +348,7 @@ void Updater::install() {
     if (!admin::open_manifest(manifest.as_signed, settings_.operator_key))
       return on_trouble("operator_key has changed");
     os::log("restarting to try the update {}", manifest.label);
-    const Condition before = Condition::of(status, [this](InterfaceId interface) {
-      return std::ranges::any_of(router_.neighbours(),
-                                 [&](const NeighbourView& each) { return each.at.interface == interface; });
-    });
+    const Condition before = condition_to_keep(status, router_);
     const Slots::Note note{manifest.serial, manifest.trial, before.ailments, before.services};
     take_step(
         [this, note] {
@@ -357,12 +362,12 @@ void Updater::install() {
 void Updater::judge_trial(Time now) {
   const Slots::Note& note = contents_.trial;
   if (now < started_ + note.trial) return;
-  const Condition condition = Condition::of(status_());
-  const std::vector<std::string> losses = condition.losses_since({note.ailments, note.services});
+  const Json status = status_();
+  const std::vector<std::string> losses = Condition::of(status).losses_since({note.ailments, note.services});
   if (losses.empty()) {
     if (!trouble_.empty()) return;
     take_step(
-        [this, services = condition.services] {
+        [this, services = condition_to_keep(status, router_).services] {
           slots_.pass_trial();
           slots_.note_services(services);
         },

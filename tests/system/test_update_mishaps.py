@@ -5,6 +5,7 @@ import socket
 import pytest
 
 from rig import Network, Router, holds_for, wait_for
+from rig.open_bug import open_bug, the_bug
 from rig.state import kept_by, use
 from rig.switching import START_AGAIN, install, start_as_it_is, tidemeshd
 from rig.tracing import traced
@@ -419,7 +420,8 @@ def test_an_update_that_leaves_a_router_alone_after_a_power_cut_yields(net: Netw
     assert router.ctl("captive", "02:00:00:00:99:01")["captive"]
 
 
-@pytest.mark.parametrize("spare_port", [False, True])
+@pytest.mark.parametrize("spare_port", [
+    False, pytest.param(True, marks=open_bug("the idle port is counted in place of the lost one"))])
 def test_an_update_that_loses_one_of_two_links_after_a_power_cut_yields(net: Network, desk: Desk,
                                                                         spare_port: bool) -> None:
     _, router, _ = routers = net.line(3)
@@ -439,7 +441,8 @@ def test_an_update_that_loses_one_of_two_links_after_a_power_cut_yields(net: Net
         router.run(f"ip link set {change}")
     wait_for("its loss", lambda: routers[2].number("routers") == 1)
     with supervised([router]):
-        wait_for("the link to be used again", lambda: routers[2].number("routers") == 3, 75)
+        with the_bug():
+            wait_for("the link to be used again", lambda: routers[2].number("routers") == 3, 75)
         wait_for_steps(router, "next", went_back=1, unaware=2)
 
 
@@ -467,6 +470,16 @@ def test_a_comparison_goes_on_after_a_hold(net: Network, desk: Desk) -> None:
     assert tidemeshd(router, "--release") == ""
     with supervised([router]):
         wait_for_settings(router, 2)
+
+
+def test_an_idle_port_that_is_absent_after_a_boot_is_no_reason_to_restart(net: Network, desk: Desk) -> None:
+    router = lone_router(net, desk)
+    update(desk, [router], 1)
+    router.kill()
+    begin_another_boot(router)
+    router.run(f"ip link delete {router.mesh[0]}")
+    start_as_it_is(router)
+    holds_for("it keeps its update", router.daemon.running, 40)
 
 
 def test_a_cable_whose_far_end_is_off_after_a_boot_is_no_reason_to_restart(net: Network, desk: Desk) -> None:
