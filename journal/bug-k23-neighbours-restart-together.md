@@ -60,3 +60,10 @@ By reading, a detour ends 300 ms after its link is down, and the new daemon offe
 **Test.** `old-location-comes-after-a-trail-is-inherited` lost 3.5 s on 20 seeds of 20, and now loses nothing.
 
 **Not traced.** With two daemons, the tester once saw a router drop a phone for 2.2 s, which seemed to have renewed while a daemon was away.
+
+## Open: a renewal, or a slow catch-up
+
+**Found by** the record's tester (a model), on four real daemons, of which two neighbours restarted with an overlap. Both cases still show after the fix above, and no other was tried.
+
+- A phone at the second router renewed while the first was away, and lost 5.5 s. 0.5.0 loses 7. By reading, the renewal repeats the location, and a router that has only a trail takes that for a move (`phone-asks-between-overlapping-restarts`).
+- Links took 0.15 s as the first caught up, and the phone lost 7 s (`slow-catch-up-in-overlapping-restarts`). The tester's guess was that a location learnt late seemed new, but dating it by its version did not help. In the simulator it shows 44 s into a run, and not 14 s into one, which was not traced.
