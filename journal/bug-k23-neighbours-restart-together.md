@@ -66,4 +66,4 @@ By reading, a detour ends 300 ms after its link is down, and the new daemon offe
 **Found by** the record's tester (a model), on four real daemons, of which two neighbours restarted with an overlap. Both cases still show after the fix above, and no other was tried.
 
 - A phone at the second router renewed while the first was away, and lost 5.5 s. 0.5.0 loses 7. By reading, the renewal repeats the location, and a router that has only a trail takes that for a move (`phone-asks-between-overlapping-restarts`).
-- Links took 0.15 s as the first caught up, and the phone lost 7 s (`slow-catch-up-in-overlapping-restarts`). The tester's guess was that a location learnt late seemed new, but dating it by its version did not help. In the simulator it shows 44 s into a run, and not 14 s into one, which was not traced.
+- Links took 0.15 s as the first caught up, and the phone lost 7 s. The tester's guess was that a location learnt late seemed new, but dating it by its version did not help. The simulator does not show it, so it has no test. A scenario that seemed to did so on one seed of ten, and its control lost as much.
