@@ -23,6 +23,6 @@ The settings are also copied beside the configuration. That copy is a slot with 
 | A bundle of 0.5.0 turned a portal on, and a late disk at the next start turned it off. | 0.5.0 renews no copy when it passes a trial, and nothing else runs then. | The installed program copies that trial's settings beforehand, to `trial/` within the copy. They count only while the disk knows nothing of that trial, and never for the machine's set-up. The next start that has the disk removes them. | `test_a_late_disk_just_after_a_bundle_of_the_old_release_keeps_to_its_verdict` |
 
 Both failed on 9499eae6. Writing the trial's settings over the copy itself was rejected: a disk that died in the trial would leave an untried `mesh` with no way back.
-The second costs one run of `--version` at each start of a trial. If the disk is lost during a trial of 0.5.0, phones get its untried settings until the router has that bundle again, or a later one.
+The second costs one run of `--version` at each start of a trial. If the disk is lost during a trial of 0.5.0, phones get its untried settings until the router has that bundle again, or a later one. A tester (a model) showed that, with a portal that stayed off (`test_a_disk_that_dies_in_a_trial_of_the_old_release_leaves_the_portal_on`). The fix was kept, since this needs a fault within the trial's minutes, and the old bug only a late disk at any next start.
 
 **The hole beneath the disk was only half closed,** as the desk tester (a model) found. The hidden slot still gave `mesh`, `access` and the rest of the set-up, so a router could be alone while its disk was away. Now the copy counts whole, until that fails five starts. The copy's serial also advances when a bundle has the same settings as the last, or a hidden trial from between the two would outrank it (`test_a_failed_trial_beneath_a_late_disk_turns_no_portal_off`).

@@ -20,7 +20,10 @@
 **A hold ended the comparison,** as that tester also found, so after `--release` the stand-in ran on until a restart. Now a hold or a switch's trial only puts the verdict off. `test_a_comparison_goes_on_after_a_hold` failed on 9499eae6.
 
 **The wrong yardstick,** found by the desk tester (a model). A boot was judged by the services from before the trial. Those leave out idle ports, so a spare one hid a lost one. They also lack what the update itself brought into use, and after 0.5.0 `access`. The note now gets the services that the router has when the trial passes.
-So an idle interface that is gone after the first boot costs one comparison too. The tests are `test_an_update_that_loses_one_of_two_links_after_a_power_cut_yields` with a spare port, and `test_the_update_from_the_old_release_yields_if_it_lacks_access_after_a_boot`.
+The test is `test_the_update_from_the_old_release_yields_if_it_lacks_access_after_a_boot`.
+
+**Undone.** At first idle ports were noted too. Another tester (a model) showed that an unused one that was absent then sent a sound update to its stale `mesh` (`test_an_idle_port_that_is_absent_after_a_boot_is_no_reason_to_restart`). So a spare port still hides a lost one (`test_an_update_that_loses_one_of_two_links_after_a_power_cut_yields[True]`).
+Untried: count a loss only if a noted name is absent, and fewer ports have a neighbour than at the pass.
 
 **Still open.** An update whose uplink or hostapd fails only after a boot stays, since the wrong guess above showed what comparing for those costs (`AnUpdateWhoseUplinkFailsOnlyAfterABootYields`).
 A stand-in that lists one more idle port seems to make up for a lost radio (`AnIdlePortDoesNotMakeUpForALostRadio`). Counting only ports with a neighbour was rejected by argument: a renamed link whose far end boots late would then stay lost for good.

@@ -441,4 +441,4 @@ Every test that the known issues name exists.
 ## A prefix from a backup, in the audit
 
 The act `restore` broke `lease_known.in_table` on seeds 2 and 4. The restored router was alone, and advertised an IPv6-only phone's prefix for about 2 s beyond its lease, since it could not date the backup. That is [a stated limit](../docs/promises.md#limits).
-The check now allows such an advertisement the time since that router stopped, and nothing to any other (`test_a_prefix_from_a_backup_outlasts_its_lease_only_by_the_downtime`).
+The check now allows such an advertisement that router's downtime, and nothing to any other (`test_a_prefix_from_a_backup_outlasts_its_lease_only_by_the_downtime`).

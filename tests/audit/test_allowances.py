@@ -707,11 +707,11 @@ def test_a_sleeper_is_thrown_off_once_and_only_while_its_place_is_in_doubt(
     assert fails("address_kept.not_refused", record) != excused
 
 
-@pytest.mark.parametrize("disk, beyond, excused", [("restored", 6, True), ("restored", 9, False),
-                                                   ("kept", 6, False)])
-def test_a_prefix_from_a_backup_outlasts_its_lease_only_by_the_downtime(disk: str, beyond: int,
+@pytest.mark.parametrize("disk, t, beyond, excused", [
+    ("restored", 61, 5, True), ("restored", 61, 8, False), ("restored", 70, 8, False), ("kept", 61, 5, False)])
+def test_a_prefix_from_a_backup_outlasts_its_lease_only_by_the_downtime(disk: str, t: int, beyond: int,
                                                                         excused: bool) -> None:
     record = correct()
     record.faults += [Fault(55, "cut", 10, 11), Fault(56, "stop", 11), Fault(60, "start", 11, disk=disk)]
-    seen(Sight(61, 1, "advertised", 11, B, 42 + FIRM - 61 + beyond))(record)
+    seen(Sight(t, 1, "advertised", 11, B, 42 + FIRM - t + beyond))(record)
     assert fails("lease_known.in_table", record) != excused

@@ -280,6 +280,25 @@ def test_a_trial_after_the_old_release_misses_no_hostapd_left_out(net: Network, 
         assert verdict == {"went_back"}
 
 
+@open_bug("the settings of that trial are copied before its verdict")
+def test_a_disk_that_dies_in_a_trial_of_the_old_release_leaves_the_portal_on(net: Network, desk: Desk) -> None:
+    router, _ = net.line(2, operator_key=desk.key)
+    net.start(router)
+    with supervised([router]):
+        router.run(CTL, "update", desk.sign("portal", 'portal_page = "http://10.99.0.1/"', trial_s=5))
+        wait_for_steps(router, "portal", installed=1)
+        subprocess.run(["strip", "-o", desk.program, OLD / "tidemeshd"], check=True)
+        router.run(CTL, "update", desk.sign("back", trial_s=1000))
+        wait_for_steps(router, "back", on_trial=1)
+    router.kill()
+    begin_another_boot(router)
+    router.run("rm -r state")
+    net.start(router)
+    captive = router.ctl("captive", PEST)["captive"]
+    with the_bug():
+        assert captive
+
+
 def test_a_border_that_sends_no_checks_forwards_while_the_old_release_catches_up(net: Network) -> None:
     border, lamp = add_border(net, add_internet(net), uplink_check="route"), net.router("lamp")
     net.link(border, lamp)

@@ -433,7 +433,7 @@ def test_an_update_that_loses_one_of_two_links_after_a_power_cut_yields(net: Net
         each.start()
     wait_for("them to meet", lambda: router.number("routers") == 3)
     with supervised([router]):
-        router.run(CTL, "update", desk.sign("next", f"mesh = {router.mesh}", trial_s=5))
+        router.run(CTL, "update", desk.sign("next", f"mesh = {router.mesh}", trial_s=10))
         wait_for_steps(router, "next", installed=1, unaware=2)
     router.kill()
     begin_another_boot(router)

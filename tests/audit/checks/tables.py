@@ -67,7 +67,7 @@ def undated(case: Inquiry, ack: Sight) -> float:
     if ack.saw != "advertised" or not starts or starts[-1].disk != "restored" \
             or len(case.truth.at(ack.t).fragment[ack.router]) > 1:
         return 0
-    return ack.t - max(fault.t for fault in own if fault.what == "stop")
+    return starts[-1].t - max(fault.t for fault in own if fault.what == "stop")
 
 
 def check_lease(case: Inquiry, table: Table, hold: Hold, rows: list[Lease]) -> None:
