@@ -1,7 +1,7 @@
 # What the fixes of 0.5.1 cost
 
 0.5.0 and 5b8cd291 ran in turns, three times each, on an otherwise idle machine with 32 cores of an AMD EPYC. "After" is that commit, with all fixes until then together. None was timed by itself.
-About 70 commits followed, of which some added work for each packet. Packets were not timed again. The figures for 796691e5 are one run each, on a busy machine.
+About 70 commits followed, of which some added work for each packet. The figures for 796691e5 are one run each, on a busy machine.
 
 ## Packets
 
@@ -19,6 +19,19 @@ About 70 commits followed, of which some added work for each packet. Packets wer
 | Uplink to mesh, IPv6 | 4,794; 4,807; 4,838 | 5,753; 5,794; 5,809 | +21% |
 
 By reading, the new work is the dating of flows by their answers, the gate, and the latch that keeps a border closed.
+
+The same at 360183f9, which has the release's daemon:
+
+| Path | 0.5.0 | After | Medians |
+|---|---|---|---|
+| Mesh to mesh, IPv4 | 1,934; 1,800; 1,898 | 1,936; 1,895; 1,911 | The same |
+| Phone to mesh for the internet, IPv4 | 3,699; 3,714; 3,745 | 3,663; 3,595; 3,851 | The same |
+| Mesh to phone, IPv4 | 1,963; 1,989; 2,041 | 2,271; 2,253; 2,272 | +14% |
+| Mesh to phone, IPv6 | 1,981; 1,979; 1,965 | 2,110; 2,111; 2,260 | +7% |
+| Mesh to uplink, IPv4 | 5,761; 5,776; 5,781 | 6,831; 7,112; 7,117 | +23% |
+| Mesh to uplink, IPv6, 4,096 hosts | 6,111; 6,417; 6,385 | 7,332; 7,617; 7,490 | +17% |
+| Uplink to mesh, IPv4 | 4,731; 5,024; 5,008 | 6,666; 6,645; 6,690 | +33% |
+| Uplink to mesh, IPv6 | 4,345; 4,655; 4,673 | 6,426; 6,402; 6,426 | +38% |
 
 ## A storm
 
