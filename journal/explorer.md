@@ -218,7 +218,7 @@ A model traced these. The seeds from 9000000 are all that failed of 14,300: 8,50
 | `--conflicts` 9500743 | A loser is deauthenticated 0.5 s late after a blackout. | New, and open: `loser-at-a-router-that-loses-a-neighbour-as-it-starts`. Its router waits 4 s for that neighbour's return before it is ready. |
 | 9700328 | A lapsed lease is named 9.97 s after the start of a router with an empty disk, and is tentative. | Known: `named-address-while-a-former-owner-counts`. It holds if that start is 0.6 s earlier. |
 | 9600514 | Packets for a dead border loop for 11 s. | [Fixed](bug-loop-between-runs.md#a-restart-forgot-which-run-was-the-last) |
-| 9000854, 9000961, 9001414 | A router "is ready without" a lease. | The lab's fault. A daemon became ready as it was exiting, with its table, and the check took that for the next daemon's word. It now skips the second in which either may speak, and no daemon is ready so soon (`found-daemon-is-ready-as-it-exits`). |
+| 9000854, 9000961, 9001414 | A router "is ready without" a lease. | The lab's fault. A daemon became ready as it was exiting, with its table, and the check took that for the next daemon's word. It now skips one such word in the first second, if the old daemon had not yet said it (`found-daemon-is-ready-as-it-exits`). |
 | `--exits` 8201577 | The same, and a connection is ended late. | [Fixed](bug-lost-connections-are-not-ended.md#two-waits-that-began-again). Both were shrunk into one file, so its name now has the check. |
 | `--exits` 8100946 | A connection is ended late. Its provider is dead, and its phone was off the air while another border was dead too. | New: `wait-begins-again-though-its-exit-is-in-reach` |
 | `--exits` 8200633 | A lease is tentative among ten for 3 minutes. | Known: `named-address-while-a-former-owner-counts` and `former-owner-that-knew-its-heir`, by its conditions alone. It holds if the routers had met before, or if the cut comes 14 s after their merge in place of 5. |

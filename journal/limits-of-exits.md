@@ -47,7 +47,7 @@ A second reader (a model) has since accepted this one as a limit.
 
 ## A fixed port, long after a loss
 
-The phones tester (a model) saw a new socket wait 36 s, over three minutes after its phone's border and router had both died. No second reader has judged this yet.
+The phones tester (a model) saw a new socket wait 36 s, over three minutes after its phone's border and router had both died. A second reader (a model) agrees that it is a limit.
 
 | One history | Its twin | What a router does |
 |---|---|---|

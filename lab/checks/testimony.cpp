@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 namespace tidemesh::lab {
 namespace {
@@ -59,9 +60,13 @@ Testimony::Events Testimony::about(Ipv4 address, RouterIndex router) const {
 }
 
 Duration Testimony::ready(RouterIndex router, const Spell& spell) const {
-  const Duration from = std::max(spell.begin, spell.latest);
+  // A daemon says it once, and one from the warm-up has done so.
+  bool old_one_may = spell.booted_before >= 0s;
   for (const Notice* notice : notices_[router]) {
-    if (notice->kind == EventKind::ready && from <= notice->t && notice->t <= spell.end) return notice->t;
+    if (notice->kind != EventKind::ready || notice->t < spell.booted_before || notice->t > spell.end)
+      continue;
+    const bool old_ones = std::exchange(old_one_may, false) && notice->t <= spell.latest;
+    if (notice->t >= spell.begin && !old_ones) return notice->t;
   }
   return kLost;
 }

@@ -111,6 +111,7 @@ void Timeline::follow_routers(const std::function<size_t(Duration)>& leases_at) 
         Spell spell{step.t, kForever, step.t + allowance, step.t, step.t, step.t, step.t + allowance};
         if (step.clean)
           std::tie(spell.earliest, spell.latest) = std::pair(step.t - kRestartGap, step.t + kLongestExit);
+        if (step.clean && !spells.empty()) spell.booted_before = spells.back().booted;
         if (step.verb == Verb::resume && !spells.empty()) {
           const Spell& last = spells.back();
           std::tie(spell.booted, spell.earliest, spell.latest) =

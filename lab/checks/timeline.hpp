@@ -45,7 +45,8 @@ struct Spell {
   // After a clean restart, what the router says between these two may be the old daemon's or the new one's.
   Duration earliest = kLongAgo;
   Duration latest = kLongAgo;
-  Duration caught_up = kLongAgo;  // as `settled`, but a short pause does not move it
+  Duration caught_up = kLongAgo;      // as `settled`, but a short pause does not move it
+  Duration booted_before = kLongAgo;  // the old daemon's start, after a clean restart
 };
 
 // The truth of a whole run, for any moment in any order.

@@ -230,7 +230,7 @@ def test_an_uplink_that_loses_one_address_keeps_the_connections_of_another(net: 
     with kept, kept_far, lost, lost_far:
         district.server.run("ip route add blackhole 203.0.113.1")
         border.run(f"ip address del 203.0.113.1 peer {other_server} dev wan0")
-        lost.settimeout(60)  # The address is awaited for 35 s.
+        lost.settimeout(40)  # The address is awaited for 35 s.
         with pytest.raises(ConnectionResetError):
             lost.send(b"?")
             lost.recv(1)

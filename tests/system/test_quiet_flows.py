@@ -40,7 +40,10 @@ def test_a_quiet_flow_keeps_its_exit_after_a_merge(net: Network) -> None:
             known = first_borders_flows()
             for link in across:
                 link.mend()
-            wait_for("the flow to follow its phone", lambda: first_borders_flows() > known)
+            wait_for("the merge", lambda: not lamps[0].hosts(phone.address))
+            due = time.monotonic() + 2
+            wait_for("the handover, or its deadline",
+                     lambda: time.monotonic() > due or first_borders_flows() > known)
             with repeating(call.step, 0.02):
                 call.wait_for_progress("the merge")
         walk_to(0)

@@ -10,7 +10,6 @@ from rig import POOL, Network, Node, Transfer, holds_for, wait_for
 from rig.border import POOL6, SERVER, SERVER6, add_border
 from rig.open_bug import open_bug, the_bug
 from rig.providers import connect, seen_as
-from rig.void import void
 from rig.waiting import repeating
 from test_beside_other_settings import ip
 from test_border import PUBLIC
@@ -201,8 +200,6 @@ def test_answers_by_another_border_outlast_a_restart_of_the_exit(net: Network) -
             line.first.start()
             net.settle(line.first, line.lamp, line.middle, line.last)
             wait_for("enough answers", lambda: len(arrived) > 20)
-        if not all(arrived) and any(each.number("neighbour_downs") for each in [line.first, line.middle]):
-            void("a daemon was so late that a link went down")
         assert all(arrived)
 
 
