@@ -442,3 +442,42 @@ Every test that the known issues name exists.
 
 The act `restore` broke `lease_known.in_table` on seeds 2 and 4. The restored router was alone, and advertised an IPv6-only phone's prefix for about 2 s beyond its lease, since it could not date the backup. That is [a stated limit](../docs/promises.md#limits).
 The check now allows such an advertisement that router's downtime, and nothing to any other (`test_a_prefix_from_a_backup_outlasts_its_lease_only_by_the_downtime`).
+
+## Verdicts on the last changes for 0.5.1
+
+Judged by a second reader (a model), who wrote none of them. This covers the four sections above, [the audit's changes](bug-audit-beside-busy-stages.md), and the other changes to tests since 9499eae6. Where a row above differs, this section is the later word.
+
+Six were rejected. Each has been mended, and the reader has read the mend.
+
+| Change | What it could hide | Now |
+|---|---|---|
+| `address_kept.release_bars_none` is an expected failure. | A refusal with no split, 3 s after the ACK. A doctored record showed that. | It needs a split, as all 14 cases in 14 saved runs had. The doctored record fails again. |
+| A prefix from a backup | The slack grew while the router was alone: 1 s of downtime excused 14 s. | It is the downtime. Both saved runs hold with that. It is looser than before, within a stated limit. |
+| A daemon that is ready as it exits | A new daemon that is ready at once, without its leases | One `ready` is skipped, and only if the old daemon had not said it. |
+| A lost address has 60 s for its reset. | A wait that begins again. The old 15 s were wrong, but the promise is 40. | 40 s. It took 35.06 s. |
+| The quiet flow waits for the handover. | A handover that is 29 s late | The call speaks at the handover, or 2 s after the merge if that is sooner. |
+| A lost answer is void if a link went down. | A restarted daemon that blocks, and so loses its link | No loss is void. A starved machine can fail the test. |
+
+The rest are accepted.
+
+| Change | Verdict |
+|---|---|
+| A DISCOVER just after a firm lease | The old test was wrong, since a router beyond a cut cannot know how late the ACK was. The new one is tight: 0.5 s earlier, it fails. |
+| `procs` and `audit` run last. | No looser. CI's record still fails. |
+| The audit's hostapd obeys before an association. | Right. The old delay was the recorder's own. |
+| The tracer drops a border's second intake. | Right. The saved paths began with the uplink. |
+| Each uplink has a way of its own. | The old check was wrong. **Looser:** with two uplinks, nearly any outbound packet that dies at either end of a cut link is excused for 2 s. One of 14 saved runs needs it. |
+| `firm_not_revoked` allows 0.5 s before a mending. | The old check was wrong. Both routers had logged the link as up, and the refusal was for a lease from beyond it. |
+| `asker_stays` and `sleeper_stays` are expected failures. | Open bugs, and no limits. Both are narrow, and excuse no NAK. The first would also take in a return of [the mended fault](bug-thrown-off-while-asking.md), which has its unit test. The second has a guessed cause, and no test that always fails. |
+| The next holders' pause ends after 1 s. | A paused border promises no new connection. **Looser,** since nothing asserts that it opened in the pause. It did in both tests, run once. |
+| A connection of 0.5.0 has 30 s after a blink. | Looser in time alone. A lost translation still fails it. |
+| [A fixed port, long after a loss](limits-of-exits.md#a-fixed-port-long-after-a-loss) | A limit. A dead router looks like one that is cut off, and a quiet call like a new socket. |
+
+Three changes had no entry, and weaken no verdict. The half-open connection in `test_hints.py` has 30 s to open, for 10. The test of a second public address first runs for a second with both. The update that loses one of two links has a trial of 10 s, for 5, and one run with 5 ended the same.
+
+Two cases from outside the project were adapted. In both, only the harness was at fault, and each held in one run.
+
+| Case | Change |
+|---|---|
+| `pppd_never_gets_its_route_back` | Its test file has another name, since the project's own `test_ppp.py` overwrote it. |
+| `new_address_while_stopped` | A reset that comes before the phone sends counts as the connection's end. The original crashed on that right answer. Its check of the UDP flow is unchanged. |
