@@ -226,3 +226,46 @@ A model traced these. The seeds from 9000000 are all that failed of 14,300: 8,50
 | `--exits` 8201777 | With no NAT, a phone has no internet for 39 s. | New: `wiped-router-takes-a-lost-exit-to-translate`. The kernel's flows name a border of which the new daemon has never heard. It holds with the disk kept, and after a power cut. |
 | `--exits --most-routers 24` 8302784 | A connection with a wrong hint is ended. Its border is paused, and its router restarts. | New: `wrong-hint-at-a-restart-beside-a-paused-border`, which holds without `mislead`. It was not traced further. |
 | The same mix, 8300075, 8300203, 8300571, 8300637, 8300784, 8301161, 8302537 | Six UDP flows move, and one is ended late. | Matched by their faults alone to known issues and limits: restarts that hide every border, a long absence, borders that never met, a quiet call beside restarting borders (twice), a provider that is just back, and an exit that fails in a flow's first moments. With one loop, since fixed, these were all the failures of 3,000 seeds from 8300000. |
+
+## The last run before 0.5.1
+
+At 23e94328, 49 of 50,900 seeds from 20000000 failed. The aim was 100,000, but the machine was busy, so 49,100 did not run to the end of a batch. One of those, 20051451, ran and failed, which makes 50 below.
+None crashed or looped. One granted addresses twice, and in two a short lease ran out unanswered.
+
+| | The full mix | `--conflicts` | `--sleepers` | `--delays` | `--exits` | `--slow` |
+|---|---|---|---|---|---|---|
+| Seeds | 35,000 | 5,400 | 4,000 | 2,500 | 2,500 | 1,500 |
+| Failed | 30 | 0 | 0 | 4 | 12 | 3 |
+
+Of the 50, 48 were shrunk, and each shrunk file fails at 9499eae6 too. So does every seed as drawn, but for 20051451, and 20029709, which was not tried there.
+
+A model sorted them, mostly by controls: the shrunk file with one fault left out or moved, on about 20 seeds. That shows which faults a failure needs, and not which line is wrong. Where a file fails on only one or two of those seeds,
+its control is weak. **Four are not traced at all, and the three marked † are matched by their faults alone.** In the table, d is `--delays`, e is `--exits` and s is `--slow`.
+
+| Seeds | What happens | It holds | Verdict |
+|---|---|---|---|
+| 20037805 d | Two routers of one fragment acknowledge one address, 5 s after every link has had 4 s of delay for 15 s. The holder's renewals had not reached the second router, and its lease of 10 s had lapsed. The duplicate that was followed is settled in 2.7 s. | On four other seeds. It was not shrunk, and has no sound control. | New, with no test |
+| 20000012, 20014065 | A starting router is not ready until rolling restarts end, and a lease of 20 or 30 s runs out. | Without the restarts, or with leases three times as long | New: `restarts-prolong-a-blackout` |
+| 20039425, 20048749 | A TCP connection is ended within a second of opening, as its border boots. | If the rest of the district stays up, in the first; without a roam or a restart on its way, in the second | New: `connection-begins-as-its-border-boots` |
+| 20036909 | A young flow hangs for 37 s when two providers fail and its own returns. | If they fail 3 s later | New: `young-flow-between-two-failing-providers` |
+| 20007742 d, 20051451† | A connection is ended though its exit was back for a moment. | Without that return, or with a longer one | New: `exit-returns-for-a-second`, from 19001044 e at 573fca4b |
+| 20007495 | A connection is ended 10 s after its phone was last in reach of its exit. | Without that visit | New: `wait-outlasts-a-visit-to-its-exit` |
+| 20010481, 20020252 | A call to a dead border is ended late. | Without the merge | New: `wait-begins-again-at-a-merge` |
+| 20015126 e, 20025244 e, 20035343 e, 20029253, 20034559, 20000425† | A call that is quiet or has a gap moves across a split. The borders there have lost its copy, or the cut came before it. | The first, with time for a copy and that border left on. Three more hold with `--steady-calls`. | New: `quiet-call-crosses-as-its-copy-is-lost`, from 19006100 e at 573fca4b |
+| 20005342 e, 20025227 e, 20044830 | A new flow leaves a provider that is just back. | Without a border's restart or pause, or without the provider's fault | New forms of a known issue: `new-flow-leaves-a-restarted-border` |
+| 20005373 e | A sleeper's route is dropped for 1.5 s while its restarted router waits for a lost neighbour. | Awake, or if the neighbour stays | New: `sleeper-at-a-router-that-loses-a-neighbour-as-it-restarts` |
+| 20006715 | Three routers from two districts call an all but empty pool full. | If they had met | New: `remnants-of-two-districts-meet` |
+| 20017769 d | Tables differ in the locations of phones that are out of reach. | Without the merge of 0.9 s, or after another | New: `brief-merge-leaves-leases-without-locations` |
+| 20005205 e, 20025176 e | A connection with a wrong hint is ended as its border goes out of reach. | Without `mislead` | A new form of a known issue, with no scenario of its own |
+| 20008359, 20019824 s, 20031637, 20034201, 20044086, 20045360 e, 20048794 | A new flow moves when a link turns slow. | If that happens 3 s later | Known, as 9300481 above |
+| 20026526, 20035217 e, 20040759 | A new flow moves among overlapping restarts. | Without them | Known: `new-flow-while-restarts-hide-every-border` |
+| 20001577, 20021370, 20029971 s | A lease is not promoted. | With disks kept, in the first; if the routers had met, in the others | Known: `former-owner-that-knew-its-heir` |
+| 20045303 e, 20048350 | A phone is thrown off in the instant of its return. | If it returns at another time, or with no layer 2 updates | Known: `APhoneThatHasOnlyJustReturnedIsNotThrownOff` |
+| 20013741, 20016739 | With no NAT, a phone has no internet. | With the disk kept | Known: `wiped-router-takes-a-lost-exit-to-translate` |
+| 20004924 e | A call is ended late. | If its phone stays on the air, or the other border on | Known: `wait-begins-again-though-its-exit-is-in-reach` |
+| 20041840 | A call moves as a router resumes. | Without the pause, or the phone's return | Known: `quiet-call-returns-to-a-paused-router` |
+| 20036731 | A call that began beyond a split moves. | If its phone is awake as it crosses | A limit: it looks new there. |
+| 20007718† d | One phone reaches none of hundreds of others for 18 s. | With a border in reach | Probably the lab's fault. With no border its probes go to other phones, and `access_station_neighbour_limit` counts 49,122. The shrunk file fails without that, on a very poor link. |
+| 20017327, 20044535; 20033908; 20029709 s | A phone has no internet for 1.0 s; a phone waits for an address; a connection is reset. | | Not traced |
+
+Each of the ten fuzzers also ran on seed 20000000 for 3 minutes, or 15 for `mesh`, and found nothing. On so busy a machine `store` made only 2,594 runs, and `mesh` 3,753.
