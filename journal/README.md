@@ -371,4 +371,5 @@ found later. Those that are still open are among the [known issues](../README.md
 - [A void run excused an outage with no end](bug-void-run-excuses-too-much.md)
 - [Where the manual promised less than it should](weaker-promises.md)
 - [What the fixes of 0.5.1 cost](cost-of-0.5.1.md)
+- [The last check of 0.5.1](last-check-of-0.5.1.md)
 - [The check after a power cut took downtime for a loss](bug-recovery-ignores-downtime.md)

@@ -91,3 +91,19 @@ So the figures show how each release does when processor time runs out. **The fi
 | Flash a day at that rate, MB | 62; 68; 66 | 268; 277; 268 |
 
 The daemons take 27% more processor time, on a machine that had none to spare. Which fixes cost it was not measured, nor how much of the extra lateness follows from that alone.
+
+## The rush on 1,200 real daemons
+
+`bench/full-size rush 101` in the same way, with the release's daemon. No promise broke in any run. Five of the six were void, and in the first two the machine's host took 3 and 5% of its time.
+
+| | 0.5.0 | After |
+|---|---|---|
+| Run | void; valid; void | void; void; void |
+| Gap at p50, ms | 21; 16; 18 | 38; 26; 23 |
+| Gap at p99, ms | 121; 59; 77 | **286; 160; 132** |
+| Probes lost in a roam | 0.04; 0.05; 0.05 | **0.48; 0.20; 0.17** |
+| A download's stall at p99, ms | 651; 776; 800 | 531; 535; 638 |
+| Loops | 0; 4; 0 | 0; 3; 0 |
+| Cores for all daemons | 17.7; 16.7; 17.1 | 19.0; 18.8; 18.8 |
+| Memory of the largest router, MB | 17.8; 17.7; 17.9 | 20.5; 21.9; 22.9 |
+| Flash a day at that rate, MB | 53; 54; 58 | 302; 285; 276 |
