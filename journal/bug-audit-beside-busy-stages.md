@@ -46,6 +46,6 @@ Of the next 23, two failed otherwise.
 - After the blackout, a sleeper was thrown off that another access point listed from 2.03 s before its own association. The promise allows that within 2 s. By guess, the cause is that hostapd dates associations in whole seconds.
   It was not traced further, and is a third expected failure, `address_kept.sleeper_stays`.
 
-The next 36 or so met nothing new. That makes four new findings in about a hundred runs, so the audit can still fail CI by chance.
+The next 26 met nothing new. That makes four new findings in 88 runs, so the audit can still fail CI by chance.
 
 **Guessed wrongly.** CI's three refusals were all first put down to the late recorder. The first came before it was late.
