@@ -46,7 +46,7 @@ endif()
 # the sanitizers, so put one that fails first. The merge is at t=50.
 function(fails_among_slow_routers name second)
   add_test(NAME expected_to_fail.${name}
-           COMMAND sh -c [[python3 "$1" 56000 >"$2" && for seed in $(seq 9 13) $(seq 2 8)
+           COMMAND sh -c [[python3 "$1" 56000 >"$2" && for seed in 12 13 $(seq 2 11)
                            do "$0" run "$2" --engine sim --threads 1 --quiet --seed $seed | grep -E "$3" && exit
                            done]] $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/../scenarios/slow_merge.py
                    ${name}.jsonl "^t=${second}[.][0-9]+ roam_reached")
