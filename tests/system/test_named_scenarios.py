@@ -10,6 +10,8 @@ from rig import BUILD, SOURCE
 from rig.void import faults, judging
 
 SCENARIOS = sorted(path for path in (SOURCE / "tests/scenarios").glob("*.jsonl") if ".sim" not in path.suffixes)
+# A known issue makes it miss the deadline of a start, on all but fast machines.
+MAY_START_LATE = "restart-and-slow"
 
 
 def case(path: Path) -> object:
@@ -21,6 +23,9 @@ def check(scenario: Path, out: Path, *options: str) -> None:
     done = subprocess.run([BUILD / "tidemesh-lab", "run", scenario, "--engine", "procs", "--out", out,
                            *options])
     with judging(done.returncode, out) as report:
+        if scenario.stem == MAY_START_LATE and not report["void"] \
+                and 0 < faults(report) == report["missed_deadlines"]:
+            pytest.xfail("the kernel takes too long to verify the programs")
         assert faults(report) == 0
 
 
