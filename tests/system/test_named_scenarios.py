@@ -3,6 +3,7 @@
 import json
 import subprocess
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -19,13 +20,19 @@ def case(path: Path) -> object:
     return pytest.param(path, id=path.stem, marks=[pytest.mark.long] * (seconds > 30))
 
 
+def only_starts_late(report: Any) -> bool:
+    """In that scenario no lease is granted, so one can be late only at a router that has started."""
+    of_leases = sum(report["promises"][name]["violations"] for name in ["lease_saved", "lease_known"])
+    return not report["void"] and 0 < of_leases == faults(report) == report["missed_deadlines"] \
+        and report["catch_up_ms"]["max"] < 12_000
+
+
 def check(scenario: Path, out: Path, *options: str) -> None:
     done = subprocess.run([BUILD / "tidemesh-lab", "run", scenario, "--engine", "procs", "--out", out,
                            *options])
     with judging(done.returncode, out) as report:
-        if scenario.stem == MAY_START_LATE and not report["void"] \
-                and 0 < faults(report) == report["missed_deadlines"]:
-            pytest.xfail("the kernel takes too long to verify the programs")
+        if scenario.stem == MAY_START_LATE and only_starts_late(report):
+            pytest.xfail("a slow router has its leases late after a start")
         assert faults(report) == 0
 
 
