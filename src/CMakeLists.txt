@@ -39,7 +39,7 @@ add_custom_command(OUTPUT ${counters} DEPENDS list_counters.cmake ${core_files} 
 embed_page(live_map ../web/live_map.html STYLE ../web/page.css SCRIPT ../web/common.js ../web/map.js ../web/live_map.js)
 
 # The daemon but for main(), so that tests can link it.
-file(GLOB SHELL_SOURCES CONFIGURE_DEPENDS linux/*.cpp linux/io/*.cpp linux/kernel/*.cpp history/*.cpp commands/*.cpp upgrade/*.cpp backup/*.cpp
+file(GLOB SHELL_SOURCES CONFIGURE_DEPENDS linux/*.cpp linux/io/*.cpp linux/kernel/*.cpp border/*.cpp history/*.cpp commands/*.cpp upgrade/*.cpp backup/*.cpp
   daemon/*.cpp)
 list(FILTER SHELL_SOURCES EXCLUDE REGEX "/main.cpp$")
 add_library(tidemesh_shell STATIC ${SHELL_SOURCES} ${counters})
@@ -57,7 +57,7 @@ target_link_libraries(tidemesh_shell PUBLIC tidemesh_core ${KERNEL_LDFLAGS} Thre
 # All of the program stays in memory, so code that runs for no packet and no roam is built for size.
 # GCC then takes a checked std::optional for uninitialised.
 file(GLOB seldom_run CONFIGURE_DEPENDS admin/*.cpp backup/*.cpp commands/*.cpp daemon/*.cpp history/*.cpp ownership/*.cpp
-  records/*.cpp store/*.cpp upgrade/*.cpp linux/firewall*.cpp linux/uplink*.cpp linux/kernel/interface*.cpp)
+  records/*.cpp store/*.cpp upgrade/*.cpp border/firewall*.cpp border/uplink*.cpp linux/kernel/interface*.cpp)
 set_source_files_properties(${seldom_run} leasing/store.cpp leasing/quorum.cpp leasing/witness.cpp linux/garden.cpp
   linux/neighbour_report.cpp roaming/next_radios.cpp
   linux/io/disk.cpp linux/io/nft.cpp linux/io/process.cpp linux/io/stream_server.cpp linux/kernel/access_ports.cpp

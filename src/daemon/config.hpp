@@ -2,10 +2,10 @@
 
 #include <stdexcept>
 
+#include "border/uplink.hpp"
 #include "core/settings.hpp"
 #include "linux/garden_policy.hpp"
 #include "linux/kernel/interfaces.hpp"
-#include "linux/uplink.hpp"
 
 namespace tidemesh::shell {
 

@@ -1,4 +1,4 @@
-#include "linux/far_hosts.hpp"
+#include "border/far_hosts.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "linux/uplink.hpp"
+#include "border/uplink.hpp"
 
 #include "base/private_ranges.hpp"
 

@@ -1,4 +1,4 @@
-#include "linux/uplink_verdict.hpp"
+#include "border/uplink_verdict.hpp"
 
 namespace tidemesh::os {
 namespace {

@@ -1,4 +1,4 @@
-#include "linux/kernel/masqueraded.hpp"
+#include "border/masqueraded.hpp"
 
 #include <bit>
 

@@ -1,4 +1,4 @@
-#include "linux/firewall.hpp"
+#include "border/firewall.hpp"
 
 #include <linux/netfilter/nf_tables.h>
 #include <linux/netfilter/nfnetlink.h>

@@ -1,17 +1,17 @@
-#include "linux/firewall_rules.hpp"
+#include "border/firewall_rules.hpp"
 
 #include <fmt/ranges.h>
 
 #include <bit>
 
 #include "admin/management.hpp"
+#include "border/uplink_probe.hpp"
 #include "linux/bpf/checks.hpp"
 #include "linux/bpf/let_out.hpp"
 #include "linux/kernel/exits.hpp"
 #include "linux/kernel/networks.hpp"
 #include "linux/kernel/routes.hpp"
 #include "linux/kernel/tracked_flows.hpp"
-#include "linux/uplink_probe.hpp"
 
 namespace tidemesh::os {
 namespace {

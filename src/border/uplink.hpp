@@ -1,14 +1,14 @@
 #pragma once
 
+#include "border/far_hosts.hpp"
+#include "border/firewall.hpp"
+#include "border/firewall_rules.hpp"
+#include "border/tracking.hpp"
+#include "border/uplink_probe.hpp"
+#include "border/uplink_route.hpp"
+#include "border/uplink_verdict.hpp"
 #include "core/upstreams.hpp"
-#include "linux/far_hosts.hpp"
-#include "linux/firewall.hpp"
-#include "linux/firewall_rules.hpp"
 #include "linux/kernel/interfaces.hpp"
-#include "linux/tracking.hpp"
-#include "linux/uplink_probe.hpp"
-#include "linux/uplink_route.hpp"
-#include "linux/uplink_verdict.hpp"
 #include "mesh/borders.hpp"
 
 namespace tidemesh::os {

@@ -1,4 +1,4 @@
-#include "linux/uplink_route.hpp"
+#include "border/uplink_route.hpp"
 
 namespace tidemesh::os {
 namespace {

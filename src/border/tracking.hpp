@@ -1,13 +1,13 @@
 #pragma once
 
+#include "border/far_hosts.hpp"
+#include "border/masqueraded.hpp"
+#include "border/overdue.hpp"
 #include "core/event.hpp"
 #include "core/settings.hpp"
-#include "linux/far_hosts.hpp"
 #include "linux/io/worker.hpp"
 #include "linux/kernel/kernel.hpp"
-#include "linux/kernel/masqueraded.hpp"
 #include "linux/kernel/sysctls.hpp"
-#include "linux/overdue.hpp"
 #include "router/router.hpp"
 
 namespace tidemesh::os {

@@ -1,4 +1,4 @@
-#include "linux/uplink_probe.hpp"
+#include "border/uplink_probe.hpp"
 
 #include <linux/if_packet.h>
 #include <sys/random.h>

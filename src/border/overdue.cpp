@@ -1,4 +1,4 @@
-#include "linux/overdue.hpp"
+#include "border/overdue.hpp"
 
 #include <algorithm>
 #include <utility>

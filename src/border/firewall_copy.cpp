@@ -1,4 +1,4 @@
-#include "linux/firewall_copy.hpp"
+#include "border/firewall_copy.hpp"
 
 #include <arpa/inet.h>
 #include <linux/netfilter.h>

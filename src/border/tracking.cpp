@@ -1,4 +1,4 @@
-#include "linux/tracking.hpp"
+#include "border/tracking.hpp"
 
 #include <fcntl.h>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "linux/firewall_copy.hpp"
+#include "border/firewall_copy.hpp"
 #include "linux/io/worker.hpp"
 #include "linux/kernel/netlink.hpp"
 
