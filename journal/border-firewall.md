@@ -7,7 +7,7 @@ Release 0.4.0 shipped `border.nft`, for the operator to edit and load. Nothing c
 - Without it the internet reached phones by IPv6, and IPv4 left with no NAT. `nft flush ruleset`, with which Debian's own firewall file begins, removed it.
 - It knew the outside by name, so a tunnel beside the uplink let everything in.
 - Half of it worked out which packets were phones' and where the mesh was, from priority tags, connection labels and sets learned from Hellos. Each mend of that broke another set-up
-  ([N64](bug-n64-no-nat-after-a-takeover.md), [N90](bug-n90-network-behind-a-rule.md)).
+  ([N64](bugs/n64-no-nat-after-a-takeover.md), [N90](bugs/n90-network-behind-a-rule.md)).
 
 Now that BPF forwards phones' packets, the kernel sees only those that leave, and all come in by `tidemesh0`. So a table needs no guess: it judges the route that a packet was really given.
 

@@ -46,7 +46,7 @@ New IPv4 connections took 1.04 s at p99, and 3.2 s at most.
 
 ## What is left
 
-- **With about 130 open connections a phone** (`--idle 12 --burst 40`), 12 faults reset 209 and moved 36. An overflow names no flows, so no larger set ends that. The border's connection tracking knows them all. It was wrongly thought that it can only be listed whole, and borders [now ask it](bug-wrong-exit-resets-a-connection.md).
+- **With about 130 open connections a phone** (`--idle 12 --burst 40`), 12 faults reset 209 and moved 36. An overflow names no flows, so no larger set ends that. The border's connection tracking knows them all. It was wrongly thought that it can only be listed whole, and borders [now ask it](bugs/wrong-exit-resets-a-connection.md).
 - **The slow provider gets waves.** With 20 phones that stood still, it had 111, 47, 0, 62, 45, 7, 30, 0 and 62 new connections in successive 10 s. The fast two were steady, and neither was herded onto.
 - **A walker's connection was not ended** when its provider stayed dead for 50 s, since each roam began an idle flow's wait again.
 

@@ -2,7 +2,7 @@
 
 ## The questions
 
-On one machine of 32 cores, `storm` with 1,200 routers and NAT is always void, and [breaks `roam_reached`](bug-storm-on-a-full-machine.md). 5,000 daemons do not fit there at all. Only more machines can answer these:
+On one machine of 32 cores, `storm` with 1,200 routers and NAT is always void, and [breaks `roam_reached`](bugs/storm-on-a-full-machine.md). 5,000 daemons do not fit there at all. Only more machines can answer these:
 
 1. Is a city's `storm` of 1,200 routers and 60,000 phones valid when its daemons have cores to spare, and does it then hold every promise? Ten machines of 8 cores should do.
    Must machines have whole districts for their letters to be on time? How much processor time does the burst at the cut take? That sizes the next.

@@ -49,7 +49,7 @@ The same at 360183f9, which has the release's daemon:
 ## Admissions
 
 `build/bench_records 250000 1`, one run each on a busy machine: memory 2.8 and 4.7 MB, writes 4 and 7 MB a day, and catch-up from an empty disk 25 and 49 s.
-Those stamps were unrealistically short. With real ones, and [each admission's giver](bug-thiefs-orders-outlast-revoke.md), it was 4.5 MB, 13.5 MB and 44 s. At 796691e5 only the last differs, at 47 s.
+Those stamps were unrealistically short. With real ones, and [each admission's giver](bugs/thiefs-orders-outlast-revoke.md), it was 4.5 MB, 13.5 MB and 44 s. At 796691e5 only the last differs, at 47 s.
 
 ## A storm among starved routers
 
@@ -64,7 +64,7 @@ Those stamps were unrealistically short. With real ones, and [each admission's g
 | The same, with the two fixes of pacing undone | Not run | 600 |
 
 Pacing was not the cause, and two more guesses were wrong: asking borders on a doubt only in a whole district gave 1,566, and probing only for flows in use 1,582.
-[Probes after stalls were](bug-starved-router-probes-without-end.md), and with that mended the figures were 576 and 69.
+[Probes after stalls were](bugs/starved-router-probes-without-end.md), and with that mended the figures were 576 and 69.
 
 | `roam_reached` broken | Seed 7101 with NAT | Without | Seed 7102 with NAT |
 |---|---|---|---|

@@ -23,7 +23,7 @@ The checks took the district to be whole. The 20 violations that were read all d
 **The lab** now waits until no router has become ready for a minute (`WarmUp.AdmitsNoResidentWhileRoutersAreStillBecomingReady`). The run has not been repeated.
 
 **The cause was the BPF verifier.** On Linux 6.18 it had 97.5% of the samples from second 18 to 24. By eec83714 that kernel refused `hub_out`, so no router could start on it.
-Linux 7.3, on which the tests run, hid that, [as it has before](bug-verifier-gives-up.md). The flows' loops were inlined, and so were walked once for each path that led to them.
+Linux 7.3, on which the tests run, hid that, [as it has before](bugs/verifier-gives-up.md). The flows' loops were inlined, and so were walked once for each path that led to them.
 
 Global functions are walked once. Two functions were meant to be such, and never had been: the kernel refused the object's type information, since clang 14 gives a C++ `class` no type, and without it every function is walked at every call.
 So `tables` is now declared as bare words. Each row adds to the one above. Cells are thousands of steps for `access_in`, `hub_out` and `mesh_in`, of a limit of 1,000.
@@ -41,7 +41,7 @@ The kernel now keeps the type and line information, which `memory_mb` does not c
 
 **Not kept.** A function for the open ports gained 1%. One for `index_of` gained a fifth on 6.12, but lost on 6.1's `hub_out`, and adds calls to every packet. Hiding the header at three more places lost on 6.12.
 
-**Undone at once.** A change for size had just stripped `.BTF.ext`, which says which functions are global. No router was then ready after 117 s. The wrong guess was a shared lock, [as last time](bug-district-never-starts-on-one-kernel.md).
+**Undone at once.** A change for size had just stripped `.BTF.ext`, which says which functions are global. No router was then ready after 117 s. The wrong guess was a shared lock, [as last time](bugs/district-never-starts-on-one-kernel.md).
 The profile showed the verifier writing its log, which libbpf asks for only after a refusal. Keeping that section costs 136 kB, and its relocations as much again.
 
 At 380a2a51, all 1,200 routers were ready after 66 s on Linux 6.18, in one start.

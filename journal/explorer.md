@@ -195,7 +195,7 @@ A model ran those of seeds 1 to 600 of `--delays` on 0.5.0's simulator. Only the
 
 | Bug of 0.5.0 | What the story or the lab lacked | Seeds that find it now |
 |---|---|---|
-| [Two stand-ins](bug-two-stand-ins-for-one-arc.md) | Nothing | 430, 437 and 590, of 42, before the changes below |
+| [Two stand-ins](bugs/two-stand-ins-for-one-arc.md) | Nothing | 430, 437 and 590, of 42, before the changes below |
 | Ready behind a starting neighbour | No check compared `ready` with the table, so one was added there too. The link needed a delay to stall the pulls. | 11, 356, 434 and 492, of 91 |
 | A merge that breaks off | Three fragments, and phones that really renew | 34, 145, 345 and 451, of 82 |
 
@@ -217,9 +217,9 @@ A model traced these. The seeds from 9000000 are all that failed of 14,300: 8,50
 | 9600623 | A call hangs for 41 s. | A limit: `wait-begins-again-after-a-gap`. Its phone was in another fragment, and then off the air. |
 | `--conflicts` 9500743 | A loser is deauthenticated 0.5 s late after a blackout. | New, and open: `loser-at-a-router-that-loses-a-neighbour-as-it-starts`. Its router waits 4 s for that neighbour's return before it is ready. |
 | 9700328 | A lapsed lease is named 9.97 s after the start of a router with an empty disk, and is tentative. | Known: `named-address-while-a-former-owner-counts`. It holds if that start is 0.6 s earlier. |
-| 9600514 | Packets for a dead border loop for 11 s. | [Fixed](bug-loop-between-runs.md#a-restart-forgot-which-run-was-the-last) |
+| 9600514 | Packets for a dead border loop for 11 s. | [Fixed](bugs/loop-between-runs.md#a-restart-forgot-which-run-was-the-last) |
 | 9000854, 9000961, 9001414 | A router "is ready without" a lease. | The lab's fault. A daemon became ready as it was exiting, with its table, and the check took that for the next daemon's word. It now skips one such word in the first second, if the old daemon had not yet said it (`found-daemon-is-ready-as-it-exits`). |
-| `--exits` 8201577 | The same, and a connection is ended late. | [Fixed](bug-lost-connections-are-not-ended.md#two-waits-that-began-again). Both were shrunk into one file, so its name now has the check. |
+| `--exits` 8201577 | The same, and a connection is ended late. | [Fixed](bugs/lost-connections-are-not-ended.md#two-waits-that-began-again). Both were shrunk into one file, so its name now has the check. |
 | `--exits` 8100946 | A connection is ended late. Its provider is dead, and its phone was off the air while another border was dead too. | New: `wait-begins-again-though-its-exit-is-in-reach` |
 | `--exits` 8200633 | A lease is tentative among ten for 3 minutes. | Known: `named-address-while-a-former-owner-counts` and `former-owner-that-knew-its-heir`, by its conditions alone. It holds if the routers had met before, or if the cut comes 14 s after their merge in place of 5. |
 | `--exits` 8201706 | A SYN is never answered. | New: `hint-names-a-dead-border`. `mislead` gave it a dead exit, and no review followed. By reading, a real kernel can do so only to a flow that begins between its phone's review and the choice of the next best exit. |

@@ -44,9 +44,9 @@ Three more turns on seed 3302, at 5e4a7ce, gave 51, 82 and 66 ms at p99, against
 Three turns on seed 4401, at 8232c2a, were all valid. They gave 51, 52 and **2,760 ms** at p99, against 34, 34 and 47. In the third turn 0.4.0 **broke `roam_reached` 141 times**, and 0.3.0 once.
 
 `storm` ran in turns likewise, on seeds 3401 to 3403, with 0.4.0 at 212d427. Every run was **void**, since some daemon waited over 0.5 s for a core. 0.3.0 broke no promise, and rerouted in 1.1 to 1.7 s at p99.
-0.4.0 took 2.3 to 2.7 s, and [broke `roam_reached`](bug-storm-on-a-full-machine.md) **101, 130 and 97** times.
+0.4.0 took 2.3 to 2.7 s, and [broke `roam_reached`](bugs/storm-on-a-full-machine.md) **101, 130 and 97** times.
 
-Most of the flash goes to [saving a phone's lease](bug-n7-side-forgets-its-phones.md) within 0.25 s of its arrival. That takes a simulated `day` on 100 routers from 49 to 91 MB a day.
+Most of the flash goes to [saving a phone's lease](bugs/n7-side-forgets-its-phones.md) within 0.25 s of its arrival. That takes a simulated `day` on 100 routers from 49 to 91 MB a day.
 
 Each of these ran once, with 1,200 routers, on the same kind of machine:
 

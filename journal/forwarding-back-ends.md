@@ -51,7 +51,7 @@ IPv4 forwarding function reached 1% of its time.
   test's own bridge swallowed the frame. It now sends from a phone wired to the port, and fails if `port_in` is removed.
 - **Learning MAC addresses from packets trusts them too early.** The kernel notes the sender before the daemon checks
   the packet's MAC, so a forged packet could divert a neighbour's traffic. An address now stands until it has been
-  silent for five seconds. Someone who forged from the very first packet could still win, which was [K30](bug-k30-forged-mac-address.md).
+  silent for five seconds. Someone who forged from the very first packet could still win, which was [K30](bugs/k30-forged-mac-address.md).
 
 ## The end of the netlink back end
 

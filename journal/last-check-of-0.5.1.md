@@ -6,7 +6,7 @@ The daemon's last change is f02bd669. The testers were models that wrote none of
 |---|---|---|
 | The earlier testers' 303 scripts on real daemons | 294 held. Three show known issues, three were [replaced](replaced-cases.md), and two hold once their own harness is mended. | One needs an older kernel. |
 | A record under faults, against every promise | Ten runs of a tester's own checker and four recordings showed no lost lease, double grant, lasting loop or crash. Its other scripts found five bugs, of which two were fixed. | It ran on 9499eae6, before the last fixes. |
-| The short audit on the last daemon | Of 20 routed runs, 13 held and seven met only [a known issue](bug-audit-beside-busy-stages.md). | The acts `update`, `restore` and `revoke` ran earlier, and `revoke` meets a known issue on two seeds of three. |
+| The short audit on the last daemon | Of 20 routed runs, 13 held and seven met only [a known issue](bugs/audit-beside-busy-stages.md). | The acts `update`, `restore` and `revoke` ran earlier, and `revoke` meets a known issue on two seeds of three. |
 | [The explorer](explorer.md) | 49 of 50,900 fresh seeds failed. One showed duplicate addresses, and two a short lease that ran out. | The other 49,100 seeds. Four failures were not traced. |
 | Ten fuzzers on fresh seeds | Nothing | `store` and `mesh` made only a few thousand runs. |
 | `./demo`, `boot` and `openwrt` in a fresh clone | They passed. | `timing`. `arm64` passed before the last three changes to the daemon. |

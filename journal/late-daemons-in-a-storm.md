@@ -1,6 +1,6 @@
 # Late daemons in a storm
 
-**The problem.** On 1,200 real daemons, a storm with NAT [broke its promises thousands of times](bug-storm-on-a-full-machine.md#with-nat). Two rules turned a daemon's lateness into an outage. Both are mended, but **storms on a full machine still break promises.**
+**The problem.** On 1,200 real daemons, a storm with NAT [broke its promises thousands of times](bugs/storm-on-a-full-machine.md#with-nat). Two rules turned a daemon's lateness into an outage. Both are mended, but **storms on a full machine still break promises.**
 
 Each cell is one run of `bench/full-size storm SEED --tail 3` on 32 cores, for seeds 8101 and 7101. The machine was full: in the last two rows, where it was read, a daemon waited nearly 1 s for a core, which voids a run.
 Each row had a machine of its own, and the first's was the slowest. The first two carried a tracing patch, and the last has other changes too. So the rows show a direction and not a size.
@@ -78,7 +78,7 @@ The busiest routers take about a second for each turn, so anything that needs tw
 That is no clear gain: seed 7102 gave 354 to 765 over three small changes. The two scenarios with one starved router each went from 8 failures in 20 seeds to none.
 
 **What is left** is the design: a new datagram flow waits for a handover or the borders' word, and in a split for the test of rhythm, and a daemon must then release it.
-A deadline in the kernel should end that, but would move quiet calls, so it was not built. A safer form would put the [copies of calls](bug-quiet-call-moves.md) into each border's kernel, and let an overdue guess out unless it is another border's.
+A deadline in the kernel should end that, but would move quiet calls, so it was not built. A safer form would put the [copies of calls](bugs/quiet-call-moves.md) into each border's kernel, and let an overdue guess out unless it is another border's.
 It would still move flows that are too young to have been copied.
 
 ## A third attempt: probes were most of it

@@ -21,7 +21,7 @@ A second reader (a model) accepts only the third.
 | A waiting phone is silent | A limit, for TCP too, which need not have sent anything during its visit. |
 | A stream at a roam | No limit if the last router had the phone under 2 s before, and the border has been gone for 30 s. So short a visit does not count as reach, and the stream may go at once in both. |
 
-[The first](bug-new-flows-stick-to-a-dead-provider.md#a-border-that-has-just-died) and [the last](bug-new-stream-waits-for-a-border-that-is-off.md) have since been mended as that reader said.
+[The first](bugs/new-flows-stick-to-a-dead-provider.md#a-border-that-has-just-died) and [the last](bugs/new-stream-waits-for-a-border-that-is-off.md) have since been mended as that reader said.
 The lab now lets an unanswered flow move if its exit failed in its first 2 s. For that reason alone, `unanswered-flow-leaves-by-a-paused-border` and the first two scenarios below now hold. Their flows move as before.
 
 ## More flows that move

@@ -1,7 +1,7 @@
 # What no router can know about a lease
 
 [Promises](../docs/promises.md#limits) states these limits. For each, here are two histories that give a router the same packets, disk and clock, and call for opposite answers.
-The tests are marked as expected to fail. Four have since been narrowed or ended: [firm among nine](bug-firm-among-nine.md), [dead leases](bug-lease-outlives-a-blackout.md), [the DECLINE](bug-decline-undoes-a-renewal.md) and [the side that forgets](bug-side-forgets-its-leases.md).
+The tests are marked as expected to fail. Four have since been narrowed or ended: [firm among nine](bugs/firm-among-nine.md), [dead leases](bugs/lease-outlives-a-blackout.md), [the DECLINE](bugs/decline-undoes-a-renewal.md) and [the side that forgets](bugs/side-forgets-its-leases.md).
 
 | Limit | One history | The other | Tests |
 |---|---|---|---|

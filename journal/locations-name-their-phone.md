@@ -3,7 +3,7 @@
 ## The problem
 
 At a merge, the later location of an address wins. If that was a squatter's or a tentative rival's, a firm lease lost its packets until its router heard, and took the route back.
-In `squatter-takes-no-firm-route` and `tentative-rival-takes-no-firm-route`, a call lost 4.5% and 4.25% of 8 s. The [first attempts](bug-k18-rivals-location-at-a-merge.md) failed because a squatter looks like a phone that has crossed the split.
+In `squatter-takes-no-firm-route` and `tentative-rival-takes-no-firm-route`, a call lost 4.5% and 4.25% of 8 s. The [first attempts](bugs/k18-rivals-location-at-a-merge.md) failed because a squatter looks like a phone that has crossed the split.
 
 Routes cannot loop only because all routers put an address's locations in one order. Claims differ from router to router during a merge, so no order may depend on them.
 

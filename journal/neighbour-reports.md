@@ -9,7 +9,7 @@ The time that a real phone saves was not measured, since simulated radios have n
 | Which routers | Where phones went, with each roam weighing 1/64; then the nearest by route | Mesh neighbours alone miss two lampposts that share a corner but no link, and name the far end of a cable. Roams alone give the first phones nothing. Positions are optional. |
 | How radios become known | Asked of each such router, once | A flooded record would put 1,200 routers' radios in each, to use six. |
 | The router's own radio | Read from `STATUS` | hostapd makes an entry for itself only if its file turns reports on, so the default would not work. |
-| Which entries may be removed | Those of our shape: one subelement, the preference. [That was too many](bug-neighbour-added-by-hand.md). | Removing all would undo the operator's own. Remembering ours fails at a restart. |
+| Which entries may be removed | Those of our shape: one subelement, the preference. [That was too many](bugs/neighbour-added-by-hand.md). | Removing all would undo the operator's own. Remembering ours fails at a restart. |
 | Telling answers apart | Each run is between `STATUS` and `PING` | A bare `FAIL` or `UNKNOWN COMMAND` would be taken for the answer to a listing of stations. A second socket would need its own file and its own retries. |
 
 hostapd reports the newest entry first, so a changed list is written whole, last entry first. What was learnt is not saved: one roam teaches it again.

@@ -1,7 +1,7 @@
 # A budget for the lab's probes
 
 **The problem.** The lab measured two things badly. A storm gave under 100 reroute samples, so its p99 was its maximum, and background probes rounded them to 50 ms. On a shared channel
-[the probes filled the air](bug-k22-full-channel.md), and broke the promise that they were checking. The only budget was a count of roams for each uplink.
+[the probes filled the air](bugs/k22-full-channel.md), and broke the promise that they were checking. The only budget was a count of roams for each uplink.
 
 All runs are in the simulator. "Before" is 27c2bcd5.
 

@@ -14,7 +14,7 @@ Each row is one run on 32 virtual cores of a Zen 3, under Linux 6.18, with `--re
 | The same with today's daemon, and `--tail 3` | d5eb4384 | 2.2, 12 | 957 | 11.1, 6.5 | 1,404 |
 | `arrivals --seed 7102` | 461a1585 | 2.5, 12 | 786 | 15.0, 6.9 | 5 |
 
-The limits are 5, 100 and 500 ms. A `churn` was stopped after 320 s, and a `rush` on a busy host after 270 s, both without a report. The storm's losses have [their own entry](bug-storm-on-a-full-machine.md#with-nat).
+The limits are 5, 100 and 500 ms. A `churn` was stopped after 320 s, and a `rush` on a busy host after 270 s, both without a report. The storm's losses have [their own entry](bugs/storm-on-a-full-machine.md#with-nat).
 
 ## Lateness
 

@@ -63,7 +63,7 @@ share of the cores, and the kernel fills the gaps. Tests go first because only t
 
 ## Void runs
 
-A void run used to fail its test, so [one late frame](bug-short-run-void-by-chance.md) could fail the suite.
+A void run used to fail its test, so [one late frame](bugs/short-run-void-by-chance.md) could fail the suite.
 
 | Option | Verdict |
 |---|---|
@@ -81,13 +81,13 @@ The lab's tests ran seven times beside the other work, and `system` twice. Eight
 
 - **Two system tests read a state once** that the daemon reaches a moment later: a hub that it makes anew, and the second of two deleted interfaces. They now wait for it.
 - **`named-address-once-a-former-owner-is-back`** broke `small_fragment` in 6 of 17 valid runs, and on none of 300 seeds in the simulator. A phone asks 10.25 s after a router is started, and the others wait 10 s from
-  when they have a route to it: [a known issue](bug-former-owner-counts-too-long.md). A real daemon can take over 0.25 s to start. The scenario is now only simulated. Its twin, `named-address-once-a-former-owners-link-is-back`, has the same
+  when they have a route to it: [a known issue](bugs/former-owner-counts-too-long.md). A real daemon can take over 0.25 s to start. The scenario is now only simulated. Its twin, `named-address-once-a-former-owners-link-is-back`, has the same
   instants, but the router returns by a link. That passed 14 of 14 runs, and gives a tentative lease if the phone asks 0.5 s sooner.
 - **`absent-loser`** failed once, at a load of 87. It needs one side's leases to be the later by the sides' own clocks, and they were later by 1.4 s. A side's clock starts with its first router, and in that warm-up one router
   was ready well before the other 23. That cause is inferred, from the history: only the closest pair of leases came out reversed. The margin is now 5.4 s.
 
 **Still open.** No void rule sees a router whose start the machine delays. At a load of 110, with others making namespaces, `power-cut-and-lost-disk` caught up in 6.5 s where 3.7 is usual, and failed as a valid run.
-The lab could time its own part of each start, but a large run that restarts hundreds of routers would then be void too, and that was not measured. In the same run the audit broke `small_fragment.served` once, which is not traced. Both were [taken up later](bug-starts-that-the-machine-delays.md).
+The lab could time its own part of each start, but a large run that restarts hundreds of routers would then be void too, and that was not measured. In the same run the audit broke `small_fragment.served` once, which is not traced. Both were [taken up later](bugs/starts-that-the-machine-delays.md).
 
 ## Seeds
 

@@ -87,7 +87,7 @@ A script gave most their cause from the record's own evidence, by rules that cam
 | Findings | What happened | Cause | Now |
 |---|---|---|---|
 | 3 | With no fault nearby, two routers took a phone's route from each other five times a second, for 3 s (seed 91007) | By reading: the address had just been reused, and only the old router still had the last holder's spent claim. It took each location for that holder's. | f2ac77c8 had mended it meanwhile. It did not come again in 14 recordings. |
-| 1 | A sleeper got nothing for 9 s, until a merge, after its lone router restarted with an old disk (seed 91019) | Credit ran from the association, [on the argument](bug-sleeper-on-credit-in-a-restart.md) that an older one has been renewed here. But that disk was lost. 0.4.0 has the same rule. | 313ea75e: credit runs from the daemon's start too. An act aimed at it lost the packets of 8 sleepers before, and of none after. |
+| 1 | A sleeper got nothing for 9 s, until a merge, after its lone router restarted with an old disk (seed 91019) | Credit ran from the association, [on the argument](bugs/sleeper-on-credit-in-a-restart.md) that an older one has been renewed here. But that disk was lost. 0.4.0 has the same rule. | 313ea75e: credit runs from the daemon's start too. An act aimed at it lost the packets of 8 sleepers before, and of none after. |
 | 1 | At a merge, a router that still listed a phone 25 s after it had left took its route for 0.2 s (seed 91005) | The phone's side had lost power, so its clock was behind. The other side's last sighting then looked later than the phone's location. | Not changed, and it has no test. The phone's router asks it and takes the route back, well within the merge's 10 s. |
 
 The audit's access point gives no time of association, so there the second needs no long stay. With hostapd it takes one of over a lease length, as in its unit test.

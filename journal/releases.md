@@ -1,6 +1,6 @@
 # A RELEASE ends no claim
 
-A released lease now [yields](bug-released-lease-wins.md), and a DECLINE [goes by when requests came](bug-decline-undoes-a-renewal.md).
+A released lease now [yields](bugs/released-lease-wins.md), and a DECLINE [goes by when requests came](bugs/decline-undoes-a-renewal.md).
 
 **Problem.** A RELEASE had to be ordered against requests at other routers, and nothing can order them. 0.4.0 had five guards, each for one more interleaving: a wait for renewals that were read late,
 another for INIT-REBOOTs, a raised generation for a lease from a disk, a limit of 32 records, and a rest of 3 minutes. An earlier release could still end a later lease, and a waiting request could still undo a release.
@@ -57,4 +57,4 @@ Keeping an offer for only 2 s in a tight pool was tried. The model then no longe
 
 **Rule.** A steward that has run out already recalls its loans. A borrower now gives one up if its offer has been open for 2 s. So an offer lasts for as long as nobody needs the address, and a phone that comes late may still take it up.
 
-A smaller pool's broadcast address could still be drawn as an unused one. Ending that takes two addresses from a /26, which showed how slow [the search for the last ones](bug-k25-last-addresses.md) was.
+A smaller pool's broadcast address could still be drawn as an unused one. Ending that takes two addresses from a /26, which showed how slow [the search for the last ones](bugs/k25-last-addresses.md) was.

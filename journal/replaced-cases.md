@@ -18,13 +18,13 @@ An earlier copy of N20's script timed out at an address that `routers` listed. T
 
 | Change | Verdict | What was done |
 |---|---|---|
-| `lease_saved` [excuses a long exchange](bug-check-long-exchange-beside-a-rival.md) | Weaker. It also passed a duplicate within one fragment. | It now asks for a split. The seed that showed the check's fault still holds. |
-| The simulator's access points [date a station to 0.1 s](bug-listed-time-is-early.md) | Easier input, but what the daemon's ten readings give. It omits their jitter and the 0.9 s that they take; `RereadList` has the latter. | Two sightings within 0.1 s had no test left. They have an expected failure now. |
-| [`merge-among-slow-routers`](bug-long-split-among-slow-routers.md) passes on seed 2 | Weaker. It had tried seeds 2 to 11, and seed 3 still breaks `roam_reached`, before the merge. | The other nine must hold, and seed 3 is an expected failure. |
+| `lease_saved` [excuses a long exchange](bugs/check-long-exchange-beside-a-rival.md) | Weaker. It also passed a duplicate within one fragment. | It now asks for a split. The seed that showed the check's fault still holds. |
+| The simulator's access points [date a station to 0.1 s](bugs/listed-time-is-early.md) | Easier input, but what the daemon's ten readings give. It omits their jitter and the 0.9 s that they take; `RereadList` has the latter. | Two sightings within 0.1 s had no test left. They have an expected failure now. |
+| [`merge-among-slow-routers`](bugs/long-split-among-slow-routers.md) passes on seed 2 | Weaker. It had tried seeds 2 to 11, and seed 3 still breaks `roam_reached`, before the merge. | The other nine must hold, and seed 3 is an expected failure. |
 | The release in `ShortStall` comes at the end of the stall | Other timing, on more stalls | The old timing is a test again, and passes. |
 | The model and `LastAddress` meet their routers 2 s earlier | As strict. They would otherwise borrow less. | |
 | The router with an unlike change has an unrelated key | As strict. The forced switch of seven routers has the shared key. | |
-| An abandoned location [comes back under any running claim](bug-long-stay-sleeper-is-retired.md) | Read by that fix's tester (a model). The old assertion required the fault, and the new one is as strict for the new rule. | |
+| An abandoned location [comes back under any running claim](bugs/long-stay-sleeper-is-retired.md) | Read by that fix's tester (a model). The old assertion required the fault, and the new one is as strict for the new rule. | |
 
 The other changes take away a mark, add cases or move code.
 
@@ -331,7 +331,7 @@ The same reader went through these again.
 
 | Change | Now |
 |---|---|
-| Void runs count as skipped, without bound. | They [excuse only lateness](bug-void-run-excuses-too-much.md). A bound would fail the tests for the machine's load. |
+| Void runs count as skipped, without bound. | They [excuse only lateness](bugs/void-run-excuses-too-much.md). A bound would fail the tests for the machine's load. |
 | CI omits `timing`, `boot`, `openwrt` and `arm64`. | **Still looser.** They must be run before a release. |
 | Fuzzers and property tests have fixed seeds. | Right, since a fresh find would fail an unrelated change. Run by hand, they draw fresh ones. |
 | The audit has no NAT, admissions, updates, revocations or restores. | It has the first two. **The rest have only system tests.** |
@@ -365,8 +365,8 @@ Another reader (a model), who wrote none of them, judged these.
 | `test_a_phone_that_draws_many_errors...` has two addresses that shared a budget (486c9711). | Stricter for the old hash | They were in shares 54 and 45, and now both are in 54. It fails on 6008faa5 and passes on 796691e5. The new rows are salted, so it seldom tries two senders in one row. |
 | `test_a_router_that_boots_alone_keeps_its_update`, for the tests of a lone border and a late neighbour (b33dcc43) | Stricter | Read. It has the assertions of both, and no router may now try earlier settings at all. |
 | `test_an_update_that_leaves_a_router_alone_after_a_power_cut_yields` is expected to fail (b33dcc43). | **Weaker,** since its fix was undone. It is a known issue again. | Read. It asks only that the neighbour hears the router in 90 s, and no longer for a fault. A fix should put that back. |
-| `OneClock.MakesADeadLeaseYieldOnceItIsSynchronisedAgain`, `RenewsNoDeadLeaseAsFirmInASmallFragment` and `ThatIsWrongAfterABootLosesNoLease`, for `DatesEveryDiskOnceItIsSynchronisedAgain` | **Narrower.** The dead lease must yield, and need not vanish, since [a wrong clock](bug-lease-outlives-a-blackout.md#one-wrong-clock-ended-every-lease) looks the same. | Not yet read |
-| The lab demands a renewal at a failed disk, and no longer counts that disk as a keeper after a restart. In `found-clone-discovers-in-vain` every disk fails. | Stricter on the answer. The lease is owed by the neighbours that [saved it](bug-failed-disk-renews-nothing.md). | Not yet read |
+| `OneClock.MakesADeadLeaseYieldOnceItIsSynchronisedAgain`, `RenewsNoDeadLeaseAsFirmInASmallFragment` and `ThatIsWrongAfterABootLosesNoLease`, for `DatesEveryDiskOnceItIsSynchronisedAgain` | **Narrower.** The dead lease must yield, and need not vanish, since [a wrong clock](bugs/lease-outlives-a-blackout.md#one-wrong-clock-ended-every-lease) looks the same. | Not yet read |
+| The lab demands a renewal at a failed disk, and no longer counts that disk as a keeper after a restart. In `found-clone-discovers-in-vain` every disk fails. | Stricter on the answer. The lease is owed by the neighbours that [saved it](bugs/failed-disk-renews-nothing.md). | Not yet read |
 
 ## Saving admissions every 5 s
 
@@ -381,13 +381,13 @@ Another reader (a model), who wrote none of them, judged these.
 | Change | Verdict | What was done |
 |---|---|---|
 | The lab lets a datagram flow move if it was never answered, and its exit failed in its first 2 s. | **Looser,** as [an earlier reader](limits-of-exits.md) asked. Three expected failures hold for that reason alone. | Not yet read |
-| `LeaveABorderAsGuessesOnlyIfItKnowsThem` demands that a young flow's guess is refused until it is answered. | The opposite for such a flow, since passing it [moved a call](bug-new-flows-stick-to-a-dead-provider.md#the-border-that-it-left-let-a-guess-out). | Not yet read |
+| `LeaveABorderAsGuessesOnlyIfItKnowsThem` demands that a young flow's guess is refused until it is answered. | The opposite for such a flow, since passing it [moved a call](bugs/new-flows-stick-to-a-dead-provider.md#the-border-that-it-left-let-a-guess-out). | Not yet read |
 | `new-flows-among-slow-routers` is expected to fail on seed 7101, since 7103 all but holds. | As strict | Not yet read |
 | The dead line under a call must now be lost. Its expected failure calls a third host. | Stricter | Not yet read |
 
 ## The sources of a prefix
 
-`TheSourcesOfAPrefixAreBounded` asserted that the oldest source is dropped, which was [the bug](bug-distance-dropped-for-room.md). It now advertises only feasible routes, as the router does, and asserts the bound, which is 256 in place of 32.
+`TheSourcesOfAPrefixAreBounded` asserted that the oldest source is dropped, which was [the bug](bugs/distance-dropped-for-room.md). It now advertises only feasible routes, as the router does, and asserts the bound, which is 256 in place of 32.
 
 ## Changes since 36c131dd
 
@@ -422,7 +422,7 @@ Every test that the known issues name exists.
 
 ## A DISCOVER just after a firm lease
 
-`discover-just-after-a-firm-lease` asks 0.3 s after its claim's end, and no longer inside the margin. [The old one](bug-firm-just-after-its-end.md#the-opposite-fault) demanded an answer that is wrong if the ACK was late.
+`discover-just-after-a-firm-lease` asks 0.3 s after its claim's end, and no longer inside the margin. [The old one](bugs/firm-just-after-its-end.md#the-opposite-fault) demanded an answer that is wrong if the ACK was late.
 
 ## A daemon that is ready as it exits
 
@@ -436,7 +436,7 @@ Every test that the known issues name exists.
 | The next holders that open a connection at a paused border | The pause ends 1 s after the SYN, answered or not. A border closes such an address after 1 to 2 s without its daemon, and the pause took 1.1 s on an idle machine. |
 | A connection of 0.5.0 outlasts a blink | It has the usual 30 s, in place of the 3 s that it had as an expected failure. |
 | Answers by another border outlast a restart | A loss is void if a link went down that the restart did not take down. That happened with twelve tests on one core. |
-| An uplink that loses one address keeps the connections of another | The lost connection has 60 s for its reset, in place of 15. The old limit demanded that [the address be given up too soon](bug-uplink-blink-resets-all.md). A new test has a replaced address given up at once. |
+| An uplink that loses one address keeps the connections of another | The lost connection has 60 s for its reset, in place of 15. The old limit demanded that [the address be given up too soon](bugs/uplink-blink-resets-all.md). A new test has a replaced address given up at once. |
 
 ## A prefix from a backup, in the audit
 
@@ -445,7 +445,7 @@ The check now allows such an advertisement that router's downtime, and nothing t
 
 ## Verdicts on the last changes for 0.5.1
 
-Judged by a second reader (a model), who wrote none of them. This covers the four sections above, [the audit's changes](bug-audit-beside-busy-stages.md), and the other changes to tests since 9499eae6. Where a row above differs, this section is the later word.
+Judged by a second reader (a model), who wrote none of them. This covers the four sections above, [the audit's changes](bugs/audit-beside-busy-stages.md), and the other changes to tests since 9499eae6. Where a row above differs, this section is the later word.
 
 Six were rejected. Each has been mended, and the reader has read the mend.
 
@@ -468,7 +468,7 @@ The rest are accepted.
 | The tracer drops a border's second intake. | Right. The saved paths began with the uplink. |
 | Each uplink has a way of its own. | The old check was wrong. **Looser:** with two uplinks, nearly any outbound packet that dies at either end of a cut link is excused for 2 s. One of 14 saved runs needs it. |
 | `firm_not_revoked` allows 0.5 s before a mending. | The old check was wrong. Both routers had logged the link as up, and the refusal was for a lease from beyond it. |
-| `asker_stays` and `sleeper_stays` are expected failures. | Open bugs, and no limits. Both are narrow, and excuse no NAK. The first would also take in a return of [the mended fault](bug-thrown-off-while-asking.md), which has its unit test. The second has a guessed cause, and no test that always fails. |
+| `asker_stays` and `sleeper_stays` are expected failures. | Open bugs, and no limits. Both are narrow, and excuse no NAK. The first would also take in a return of [the mended fault](bugs/thrown-off-while-asking.md), which has its unit test. The second has a guessed cause, and no test that always fails. |
 | The next holders' pause ends after 1 s. | A paused border promises no new connection. **Looser,** since nothing asserts that it opened in the pause. It did in both tests, run once. |
 | A connection of 0.5.0 has 30 s after a blink. | Looser in time alone. A lost translation still fails it. |
 | [A fixed port, long after a loss](limits-of-exits.md#a-fixed-port-long-after-a-loss) | A limit. A dead router looks like one that is cut off, and a quiet call like a new socket. |

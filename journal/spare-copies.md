@@ -2,7 +2,7 @@
 
 ## The problem
 
-A router saves the lease of each phone that comes to it within 0.25 s ([N7](bug-n7-side-forgets-its-phones.md)). That cost a 4 kB page for 44 bytes.
+A router saves the lease of each phone that comes to it within 0.25 s ([N7](bugs/n7-side-forgets-its-phones.md)). That cost a 4 kB page for 44 bytes.
 The aim was 25 MB of flash a day. **It is missed: `day` now writes 48 to 50 MB, down from 90 to 94.**
 
 All figures are from the simulator, for `day` on 100 routers. These are the lease file's pages by cause, before the change, in MB a router a day (seed 5):

@@ -73,7 +73,7 @@ Thirteen are no faults of the router: eight take nothing from the aim, and five 
 | Moved connections; equal shares; half the flash | 0.5.0's changelog overstated these, and is corrected. |
 | The 40 s | They need the default checks of the uplink. |
 | IP options | Detours use them in any district. |
-| Loops | One of 61 ms was seen with no fault, and is a known issue. The default route had no part in [the loop](bug-loop-between-runs.md) that was put down to it. |
+| Loops | One of 61 ms was seen with no fault, and is a known issue. The default route had no part in [the loop](bugs/loop-between-runs.md) that was put down to it. |
 | The winner | A running claim beats a recalled one, before the later grant does. |
 | A start | A first start may wait longer. |
 | `routers` | 4.5 s, and up to 14 s in a city |

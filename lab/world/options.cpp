@@ -46,7 +46,7 @@ void add_routes_option(CLI::App& command, const std::function<void(RouteMode)>& 
 }
 
 // Tells the resets of calls that never fell quiet from the rest. Off because real calls do fall quiet, and
-// are then harder to keep; turn it on to trace a reset (journal/bug-five-faults-of-the-lab.md).
+// are then harder to keep; turn it on to trace a reset (journal/bugs/five-faults-of-the-lab.md).
 void add_steady_calls_option(CLI::App& command, bool& steady) {
   command.add_flag("--steady-calls", steady, "Phones' streams go on while they have no way out");
 }
