@@ -153,16 +153,13 @@ std::vector<Json> Signer::enrol(const std::vector<std::string>& ids) const {
   const std::vector<Record> known = known_records();
   const uint32_t version = version_after(known);
   std::map<records::Name, Record> fresh;
-  std::vector<Record> twins;  // only their signatures change
   std::vector<Json> lines;
   Members members;
   for (const Record& record : known) {
     const Kind kind = record.name.kind;
     if (kind == Kind::member) members[record.name.subject] = member_in(record);
     // What is older than the operator's key would not be passed on any more.
-    if (kind > Kind::exposed_key || signed_by(key_, record)) continue;
-    if ((fresh[record.name] = to_sign_anew(record)) == record && !record.signature.empty())
-      twins.push_back(record);
+    if (kind <= Kind::exposed_key && !signed_by(key_, record)) fresh[record.name] = record;
   }
   if (!fresh.empty()) lines.push_back(remark(fmt::format("earlier records signed: {}", fresh.size())));
   if (std::ranges::any_of(fresh, [](const auto& each) { return !each.second.signature.empty(); }))
@@ -198,18 +195,9 @@ std::vector<Json> Signer::enrol(const std::vector<std::string>& ids) const {
     lines.push_back(outcome(id, name_of(router), border ? "enrolled as a border" : "enrolled"));
   }
   if (!unknown.empty()) refuse(R"(no router has the id "{}")", *unknown.begin());
-  std::erase_if(twins, [&](const Record& twin) { return fresh.at(twin.name) != twin; });
-  for (const Record& twin : twins) fresh.erase(twin.name);
   std::vector<Record> all;
   std::ranges::transform(fresh, std::back_inserter(all), [](const auto& each) { return each.second; });
   sign_and_send(std::move(all));
-  // 0.5.0 keeps whichever signature sorts higher.
-  if (!twins.empty() && ask({{"command", "status"}}).at(0).at("version") == "0.5.0") {
-    lines.push_back(remark(fmt::format(
-        "records that 0.5.0 cannot take anew: {}; run enrol again after the update", twins.size())));
-  } else {
-    sign_and_send(std::move(twins));
-  }
   return lines;
 }
 

@@ -187,13 +187,4 @@ std::optional<Record> passed_on_key(const DistrictKey& key, uint32_t router, con
   return sealed_key_record(key, router, to, fresh);
 }
 
-// 0.5.0 takes it only with a higher version. But where a version is compared with another record's, it must
-// stay.
-Record to_sign_anew(Record record) {
-  const Kind kind = record.name.kind;
-  if (kind == Kind::ban || kind == Kind::border || (kind == Kind::member && !member_in(record).revoked))
-    ++record.version;
-  return record;
-}
-
 }  // namespace tidemesh::records

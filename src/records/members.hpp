@@ -58,7 +58,4 @@ std::optional<Record> passed_on_key(const DistrictKey& key, uint32_t router, con
 // A key that some router used at a revocation, so that the revoked one may have it too.
 inline Name exposed_key(uint32_t fingerprint) { return {Kind::exposed_key, fingerprint}; }
 
-// What the operator is to sign in place of a record that has another key's signature, or none.
-Record to_sign_anew(Record record);
-
 }  // namespace tidemesh::records

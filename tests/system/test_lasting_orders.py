@@ -7,7 +7,7 @@ import pytest
 
 from rig import BUILD, Network, Router, holds_for, wait_for
 from rig.updating import begin_another_boot
-from test_changes_of_key import accept, revoke
+from test_changes_of_key import revoke
 from test_stolen_router import (NUISANCE, VICTIM, Operator, bans, district_with_a_wired_lamppost,
                                 steal_and_make_a_border)
 
@@ -34,21 +34,6 @@ def test_repeated_bans_by_the_last_releases_tool_take_bounded_room(net: Network)
     wait_for("the last note", lambda: [ban["note"] for ban in other.ctl("bans")] == ["9"])
     desk.run(OLD_CTL, "unban", NUISANCE, "--operator-key", operator.secret)
     wait_for("the unban", lambda: not bans(other))
-
-
-@needs_last_release
-def test_the_operators_key_can_change_among_daemons_of_the_last_release(net: Network) -> None:
-    routers = net.line(6)
-    desk, *others, thief = routers
-    for router in routers:
-        router.program = [shutil.copy(OLD_CTL.with_name("tidemeshd"), router.folder)]
-    old, new = Operator(desk, "old.key"), Operator(desk, "new.key")
-    old.start_and_enrol(net, *routers)
-    revoke(old, thief, desk, *others)
-    net.settle(desk, *others)
-    accept(new, desk, *others)
-    assert "enrol again after the update" in new.signs("enrol")[-1]["result"]
-    assert "on its way to 4 routers" in new.signs("revoke", others[-1].name)[-1]["result"]
 
 
 @needs_last_release

@@ -182,7 +182,7 @@ class Storm {
     for (size_t router = 0; router < kRouters; ++router) {
       for (const Record& record : at(router).lasting()) {
         if (secret_ && !signed_by(public_key_of(*secret_), record))
-          at(router).hear(signed_with(*secret_, to_sign_anew(record)));
+          at(router).hear(signed_with(*secret_, record));
       }
       net_.run(5s);
     }
