@@ -38,11 +38,7 @@ Tracking::Tracking(EventLoop& loop, Kernel& kernel, const std::string& path)
       file_(check(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), "cannot write " + path)),
       saved_(read_at<Header>(file_, 0)),
       worker_(loop) {
-  // 0.5.0 keeps no such file, so after a run of that the holders here are not the last ones.
-  if (saved_.pool != pool_.at(0) || second_of(kernel.restart_file.last_ran()) > saved_.kept_until + 1) {
-    check(ftruncate(file_.get(), 0), "cannot write " + path);
-    saved_.none_masqueraded = 0;
-  }
+  if (saved_.pool != pool_.at(0)) check(ftruncate(file_.get(), 0), "cannot write " + path);
   saved_.pool = pool_.at(0);
   write_at(file_, 0, saved_);
 }
@@ -126,7 +122,6 @@ Time Tracking::poll(Time now, const Router& router) {
     if (ready_) find_lapses(now, router);
     overdue_.poll(now);
   }
-  if (!worker_.busy() && std::exchange(blinked_, false)) restore_masqueraded();
   if (ready_ && now >= next_mending_ && !worker_.busy()) look_through_table();
   if (now >= not_before_ && !worker_.busy()) sweep(now);
   if (now >= next_measure_) {
@@ -147,26 +142,16 @@ void Tracking::note_far_hosts(bool v4, const FarHosts::Saved& hosts) {
 // Three times in the life of an entry that the kernel takes for closed.
 void Tracking::look_through_table() {
   const auto pause = std::make_shared<Duration>(kRetryInterval);
-  const auto mend = [this, pause, looks = saved_.none_masqueraded == 0] {
+  const auto mend = [this, pause] {
     const std::string life = "netfilter/nf_conntrack_tcp_timeout_time_wait";
     if (!Sysctls::exists(life)) return;
     *pause = std::max(Seconds(std::stoll(Sysctls().read(life)) / 3), Seconds(1));
     keep_half_closed(pool_, std::bind_front(&KernelFlows::is_half_closed, &forwarding_));
-    if (looks) masqueraded_.look(pool_);
   };
   worker_.start(mend, [this, pause](const std::string& error) {
     next_mending_ = os::now() + *pause;
-    if (!masqueraded_.may_remain()) saved_.none_masqueraded = 1;
     if (!error.empty()) log("cannot look through the tracked connections: {}", error);
   });
-}
-
-void Tracking::restore_masqueraded() {
-  worker_.start([this] { masqueraded_.restore(); },
-                [](const std::string& error) {
-                  if (!error.empty())
-                    log("cannot put back the connections that began under 0.5.0: {}", error);
-                });
 }
 
 void Tracking::measure_table() try {
@@ -243,22 +228,18 @@ void Tracking::sweep(Time now) {
   for (const auto& [address, holder] : changing_hands_)
     unwanted.phones[address] =
         holder.tag != 0 ? overdue_.flows_of_new_holder(address, holder.phone) : std::vector<uint32_t>();
-  worker_.start(
-      [this, unwanted] {
-        masqueraded_.forget(unwanted);
-        forget_connections(pool_, unwanted);
-      },
-      [this, unwanted, began = now](const std::string& error) {
-        if (!error.empty()) {
-          not_before_ = os::now() + kRetryInterval;
-          return log("cannot end the connections of an address that is lost: {}", error);
-        }
-        // Those that nobody awaits take only a part of a processor.
-        const Duration took = std::max<Duration>(os::now() - began, 50ms);
-        next_culling_ = began + 5 * took;
-        next_routine_ = began + 50 * took;
-        on_swept(unwanted);
-      });
+  worker_.start([this, unwanted] { forget_connections(pool_, unwanted); },
+                [this, unwanted, began = now](const std::string& error) {
+                  if (!error.empty()) {
+                    not_before_ = os::now() + kRetryInterval;
+                    return log("cannot end the connections of an address that is lost: {}", error);
+                  }
+                  // Those that nobody awaits take only a part of a processor.
+                  const Duration took = std::max<Duration>(os::now() - began, 50ms);
+                  next_culling_ = began + 5 * took;
+                  next_routine_ = began + 50 * took;
+                  on_swept(unwanted);
+                });
 }
 
 void Tracking::on_swept(const Unwanted& swept) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "border/far_hosts.hpp"
-#include "border/masqueraded.hpp"
 #include "border/overdue.hpp"
 #include "core/event.hpp"
 #include "core/settings.hpp"
@@ -22,7 +21,6 @@ class Tracking {
   void configure(const Settings& settings);
   // Any other may come back for a while, unless a new one has `replaced` it.
   void set_public_addresses(Time now, const std::set<Prefix>& addresses, bool replaced);
-  void on_uplink_down() { blinked_ = true; }
   bool has_translated_to(Ipv4 address) const {
     return std::ranges::count(saved_.public_addresses, address) != 0;
   }
@@ -39,14 +37,14 @@ class Tracking {
   void note_far_hosts(bool v4, const FarHosts::Saved& hosts);
 
  private:
-  // The file has this, and then a Holder for each place in the pool.
+  // The file has this, and then a Holder for each place in the pool. An update hands it over as it is.
   struct Header {
     Ipv4 pool;
     uint32_t kept_until = 0;  // a second
     std::array<uint16_t, 2> answered{};
     std::array<Ipv4, 62> public_addresses{};
     std::array<FarHosts::Saved, 2> far_hosts{};
-    uint32_t none_masqueraded = 0;
+    uint32_t unused = 0;
     std::array<uint32_t, 62> awaited_until{};  // a second, for each of those addresses that has gone
   };
 
@@ -62,7 +60,6 @@ class Tracking {
   void sweep(Time now);
   void on_swept(const Unwanted& swept);
   void look_through_table();
-  void restore_masqueraded();
   void measure_table();
 
   Programs& programs_;
@@ -89,9 +86,7 @@ class Tracking {
   Time next_culling_;
   bool nearly_full_ = false;
   uint16_t epoch_ = 0;
-  bool blinked_ = false;
-  Masqueraded masqueraded_;  // for the worker's jobs
-  Worker worker_;            // last, since its jobs use the rest
+  Worker worker_;  // last, since its jobs use the rest
 };
 
 }  // namespace tidemesh::os

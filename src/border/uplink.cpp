@@ -315,7 +315,6 @@ void Uplink::tell() {
   // One that is down from the start says so too, or its networks would not be known.
   if (states == before && (has_told_ || !tracking_.ready())) return;
   has_told_ = true;
-  if (states.v4 == Upstream::down && before.v4 != Upstream::down) tracking_.on_uplink_down();
   for (const Family& family : families_) {
     const Upstream state = states.of(family.source.v4);
     const Upstream was = before.of(family.source.v4);

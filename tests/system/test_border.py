@@ -11,7 +11,7 @@ from typing import Callable, Iterator
 import pytest
 
 from rig import Network, Node, Phone, Router, Transfer, holds_for, wait_for
-from rig.border import FORMER_FIREWALL, POOL6, SERVER, SERVER6, add_border, add_internet
+from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
 
 PUBLIC = "198.51.100.1"
 
@@ -162,12 +162,11 @@ def test_a_flow_that_came_to_a_spare_border_by_a_bridge_gets_its_nat(
         assert wait_for("a move", lambda: (source := seen_as()) != PUBLIC and source, 40) == "198.51.100.3"
 
 
-@pytest.mark.parametrize("host, loaded, absent", [
-    (SERVER, "before", False), (SERVER, "meanwhile", False), (SERVER, "afresh", False),
-    ("10.9.0.5", "before", False), (SERVER, "before", True),
-], ids=["loaded-before", "loaded-meanwhile", "loaded-afresh", "private", "uplink-absent"])
+@pytest.mark.parametrize("host, flushed, absent", [
+    (SERVER, False, False), (SERVER, True, False), ("10.9.0.5", False, False), (SERVER, False, True),
+], ids=["plain", "flushed", "private", "uplink-absent"])
 def test_a_flow_that_crossed_a_spare_border_gets_its_nat_once_it_leaves_there(
-        net: Network, host: str, loaded: str, absent: bool) -> None:
+        net: Network, host: str, flushed: bool, absent: bool) -> None:
     server = add_internet(net)
     server.run("ip address add 10.9.0.5/32 dev lo")
     main = add_border(net, server, "main", 1, uplink_preference=200, open_prefixes=["10.9.0.0/24"])
@@ -188,11 +187,9 @@ def test_a_flow_that_crossed_a_spare_border_gets_its_nat_once_it_leaves_there(
             spare.run("ip link set wan0 up")
             spare.run(f"ip route add default via {SERVER}")
             wait_for("the spare", lambda: seen_as() and spare.ctl("status")["uplink_state"] == "working")
-        if loaded != "before":
+        if flushed:
             for _ in range(3):  # so that a packet comes before the next Hello at least once
-                if loaded == "afresh":
-                    spare.nft("flush ruleset")
-                spare.run("nft", "-f", FORMER_FIREWALL)
+                spare.nft("flush ruleset")
                 assert wait_for("a packet", seen_as) == PUBLIC
         main.run("ip link set wan0 down")
         assert wait_for("a move", lambda: (source := seen_as()) != PUBLIC and source, 40) == "198.51.100.3"

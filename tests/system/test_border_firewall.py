@@ -7,8 +7,8 @@ from typing import Iterator
 
 import pytest
 
-from rig import BUILD, Capture, Network, Node, Phone, Router, Transfer, holds_for, wait_for
-from rig.border import FORMER_FIREWALL, POOL6, SERVER, SERVER6, wait_for_state
+from rig import BUILD, Capture, Network, Node, Phone, Router, holds_for, wait_for
+from rig.border import POOL6, SERVER, SERVER6, wait_for_state
 from rig.node import Argument
 from test_beside_other_settings import POOL_ONLY, PUBLIC6, ip, tunnel_behind_rule
 from test_border import PUBLIC
@@ -165,18 +165,6 @@ def test_the_table_follows_the_uplink_and_goes_with_it(net: Network) -> None:
     border.stop()
     border.start(uplink=None)
     wait_for("the table to go", lambda: not table_of(border))
-
-
-def test_a_border_that_still_loads_the_last_releases_file_works(net: Network) -> None:
-    server, border, lamp = district(net)
-    border.run("nft", "-f", FORMER_FIREWALL)
-    phone = online_phone(net, border, lamp)
-    wait_for_state(border)
-    with Transfer(server, SERVER, phone) as download:
-        assert download.client_seen_as == PUBLIC
-        for change in [FORMER_FIREWALL.read_text(), "delete table inet tidemesh_border"]:
-            border.nft(change)
-            download.wait_for_progress("a change to the old table")
 
 
 def test_the_operators_own_nat_comes_first(net: Network) -> None:

@@ -12,8 +12,6 @@ from rig.open_bug import open_bug, the_bug
 from test_border_firewall import online_phone, source_seen
 from test_forgotten_connections import listener
 from test_guards_fail_closed import district, heard
-from test_tracking import news_after_a_blink
-from test_update_from_last_release import OLD
 
 IPV6_RECVERR = 25
 
@@ -49,13 +47,6 @@ def test_with_no_way_out_a_question_is_refused(net: Network) -> None:
 
     with the_bug():
         wait_for("an error", is_refused, 13)
-
-
-@pytest.mark.skipif(not (OLD / "tidemeshd").exists(), reason="tests/last-release has not built it")
-@open_bug("its translation is put back only if a check finds the uplink down")
-def test_a_connection_of_the_last_release_outlasts_a_blink_between_two_checks(net: Network) -> None:
-    with news_after_a_blink(net, OLD, seen=False) as frames, the_bug():
-        wait_for("the news", lambda: frames.received(b"news"), 3)
 
 
 @pytest.mark.long

@@ -3,7 +3,7 @@
 import pytest
 
 from rig import Network, Node, Router
-from rig.border import FORMER_FIREWALL, POOL6, SERVER, SERVER6
+from rig.border import POOL6, SERVER, SERVER6
 from test_beside_other_settings import add_lan, ip
 from test_guards_fail_closed import CLOSED, district, heard, knock, listening, served_phone
 from test_rules_beside_a_border import HOST, HOST6, LAN6, route_by_rules
@@ -30,26 +30,17 @@ def start(net: Network, border: Router, lamp: Router, beside_lan: Router) -> Non
         beside_lan.wait_to_ping(address)
 
 
-with_either_firewall = pytest.mark.parametrize("firewall", ["alone", "beside-0.4.0"])
-
-
-@with_either_firewall
-def test_a_mark_opens_no_lan_of_a_border(net: Network, firewall: str) -> None:
+def test_a_mark_opens_no_lan_of_a_border(net: Network) -> None:
     _, border, lamp = district(net)
     lan = route_by_rules(net, border, "mark")
-    if firewall != "alone":
-        border.run("nft", "-f", FORMER_FIREWALL)
     start(net, border, lamp, border)
     assert reached_from(net, lamp, lan) == []
 
 
-@with_either_firewall
 @pytest.mark.parametrize("form", ["plain", "several", "object"])
-def test_a_default_route_for_marked_packets_opens_no_lan(net: Network, form: str, firewall: str) -> None:
+def test_a_default_route_for_marked_packets_opens_no_lan(net: Network, form: str) -> None:
     _, border, lamp = district(net)
     lan = route_by_rules(net, border, "mark", by_default=True)
-    if firewall != "alone":
-        border.run("nft", "-f", FORMER_FIREWALL)
     for number, (family, gateway, other) in enumerate(
             [("-4", "192.168.1.53", "192.168.1.54"), ("-6", LAN6, "fd00:9::3")], 1):
         ip(lan, f"address add {other} dev eth0{' nodad' if family == '-6' else ''}")
@@ -61,13 +52,10 @@ def test_a_default_route_for_marked_packets_opens_no_lan(net: Network, form: str
     assert reached_from(net, lamp, lan) == []
 
 
-@with_either_firewall
-def test_a_mark_that_only_chooses_among_rules_opens_no_lan(net: Network, firewall: str) -> None:
+def test_a_mark_that_only_chooses_among_rules_opens_no_lan(net: Network) -> None:
     _, border, lamp = district(net)
     lan = route_by_rules(net, border, "plain")
     ip(border, *[f"{family} rule add not fwmark 7 table main priority 15000" for family in ["-4", "-6"]])
-    if firewall != "alone":
-        border.run("nft", "-f", FORMER_FIREWALL)
     start(net, border, lamp, border)
     assert reached_from(net, lamp, lan) == []
 

@@ -17,7 +17,6 @@ from test_border_firewall import online_phone
 from test_guards_fail_closed import district, heard
 from test_forwarding import tunnel
 from test_guards_without_daemon import Knock, arrivals, bridge_uplink
-from test_update_from_last_release import OLD
 
 
 class TwoBorders:
@@ -82,17 +81,12 @@ def test_ipv6_may_come_back_by_another_border(net: Network) -> None:
         assert heard(near, 5)
 
 
-@pytest.mark.parametrize("kind", ["cable", "tunnel", "beside_0.5.0"])
+@pytest.mark.parametrize("kind", ["cable", "tunnel"])
 def test_only_answers_come_in_by_another_border(net: Network, kind: str) -> None:
     server, border, lamp = district(net)
     other, modem = add_border(net, server, "other", 3, ipv6=POOL6), add_border(net, server, "modem", 4)
     net.link(other, lamp)
     ip(server, f"route replace {POOL6} via 2001:db8:ffff::1")
-    if kind == "beside_0.5.0":
-        if not (OLD / "tidemeshd").exists():
-            pytest.skip("tests/last-release has not built it")
-        border.program = [OLD / "tidemeshd"]
-        ip(border, "-6 rule add lookup 52")  # with any rule, its programs leave the verdict to its firewall
     with tunnel(other, modem, 1500) if kind == "tunnel" else contextlib.nullcontext():
         if kind == "tunnel":
             other.settings.update(uplink="tun0", mesh=["to-lamp"])
@@ -104,18 +98,17 @@ def test_only_answers_come_in_by_another_border(net: Network, kind: str) -> None
         net.settle(border, other, lamp)
         own = phone.address6()
         ip(server, f"route add {own} via 2001:db8:ffff::{4 if kind == 'tunnel' else 3}")
-        if kind != "beside_0.5.0":
-            before = border.number("uplink_replies")
-            phone.wait_to_ping(SERVER6)
-            assert border.number("uplink_replies") > before
-            with Transfer(server, SERVER6, phone) as download:
-                download.wait_for_progress("the start")
-            near, far = (each.socket(socket.AF_INET6, socket.SOCK_DGRAM) for each in [phone, server])
-            with near, far:
-                far.bind((SERVER6, 0))
-                wait_for("a question", lambda: near.sendto(b"?", far.getsockname()) and heard(far, 1))
-                asker = far.recvfrom(1)[1]
-                wait_for("a long answer", lambda: far.sendto(bytes(3000), asker) and heard(near, 1))
+        before = border.number("uplink_replies")
+        phone.wait_to_ping(SERVER6)
+        assert border.number("uplink_replies") > before
+        with Transfer(server, SERVER6, phone) as download:
+            download.wait_for_progress("the start")
+        near, far = (each.socket(socket.AF_INET6, socket.SOCK_DGRAM) for each in [phone, server])
+        with near, far:
+            far.bind((SERVER6, 0))
+            wait_for("a question", lambda: near.sendto(b"?", far.getsockname()) and heard(far, 1))
+            asker = far.recvfrom(1)[1]
+            wait_for("a long answer", lambda: far.sendto(bytes(3000), asker) and heard(near, 1))
         assert not arrivals([Knock(server, phone, own, 22 + size, size) for size in [5, 3000]])
 
 

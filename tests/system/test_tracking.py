@@ -12,14 +12,12 @@ import pytest
 from rig import Capture, Network, Node, Phone, Router, holds_for, wait_for
 from rig.border import SERVER, SERVER6, wait_for_state
 from rig.providers import Call, connect
-from rig.router import BUILD
 from rig.waiting import repeating
 from test_beside_other_settings import ip
 from test_border import PUBLIC
 from test_border_firewall import on_both_kernels, online_phone, source_seen
 from test_guards_fail_closed import district, heard
 from test_guards_without_daemon import bridge_uplink
-from test_update_from_last_release import OLD
 
 WEB = "203.0.113.80"
 DEAF_TO_TCP = "table inet deaf { chain in { type filter hook input priority 0; meta l4proto 6 drop; }; }"
@@ -108,16 +106,12 @@ def test_translations_end_at_once_with_an_address_that_is_replaced(net: Network,
         wait_for("the new address", lambda: seen_as(near, far)[0] == f"{network}.8")
 
 
-@contextlib.contextmanager
-def news_after_a_blink(net: Network, first: Path, loss: str = "-4 address flush dev wan0",
-                       seen: bool = True) -> Iterator[Capture]:
-    """The connection begins once the daemon of the `first` build has stopped."""
+def test_a_connection_that_began_while_no_daemon_ran_outlasts_a_blink_of_the_uplink(net: Network) -> None:
     server, border, lamp = district(net)
     ip(server, f"address add {WEB} dev lo")
     configure = [f"address add {PUBLIC}/24 dev wan0", f"route add default via {SERVER}"]
     ip(border, "-4 address flush dev wan0", *configure)
     net.give_access(border)
-    border.program = [first / "tidemeshd"]
     net.start(border, lamp)
     phone = net.phone("phone", border)
     phone.lease(renew=True)
@@ -126,33 +120,17 @@ def news_after_a_blink(net: Network, first: Path, loss: str = "-4 address flush 
     border.stop()
     near, far = connect(server, WEB, phone)
     with near, far:
-        border.program = [BUILD / "tidemeshd"]
         border.start()
         net.settle(border, lamp)
         wait_for_state(border)
         far.send(b"old")
         assert near.recv(9) == b"old"
-        with contextlib.nullcontext() if seen else border.paused():
-            ip(border, loss)
-            if seen:
-                border.daemon.wait_for_output("has failed for IPv4")
-            ip(border, "-4 address flush dev wan0", "link set wan0 up", *configure)
+        ip(border, "-4 address flush dev wan0")
+        border.daemon.wait_for_output("has failed for IPv4")
+        ip(border, *configure)
         phone.wait_to_ping(WEB)
         frames = Capture(phone)
         far.send(b"news")
-        yield frames
-
-
-def test_a_connection_that_began_while_no_daemon_ran_outlasts_a_blink_of_the_uplink(net: Network) -> None:
-    with news_after_a_blink(net, BUILD) as frames:
-        wait_for("the news", lambda: frames.received(b"news"))
-
-
-@pytest.mark.skipif(not (OLD / "tidemeshd").exists(), reason="tests/last-release has not built it")
-@pytest.mark.parametrize("loss", ["-4 address flush dev wan0", "link set wan0 down"], ids=["address", "link"])
-def test_a_connection_that_began_under_the_last_release_outlasts_a_blink_of_the_uplink(
-        net: Network, loss: str) -> None:
-    with news_after_a_blink(net, OLD, loss) as frames:
         wait_for("the news", lambda: frames.received(b"news"))
 
 
@@ -234,33 +212,6 @@ def test_a_next_holder_gets_nothing_of_the_last_ones_while_the_borders_daemon_is
         frames = Capture(second)
         far.send(b"for the first")
         holds_for("nothing arrives", lambda: not frames.received(b"for the first"), 8)
-
-
-@pytest.mark.long
-@pytest.mark.skipif(not (OLD / "tidemeshd").exists(), reason="tests/last-release has not built it")
-def test_an_address_that_changed_hands_under_the_last_release_keeps_its_connections(net: Network) -> None:
-    server, border, lamp = district(net, lease_s=16)
-
-    def run(release: Path) -> None:
-        border.stop()
-        border.program = [release / "tidemeshd"]
-        border.start()
-        net.settle(border, lamp)
-
-    first = online_phone(net, border, lamp)
-    first.leave()
-    run(OLD)
-    wait_for("the lease to end", lambda: not any(router.ctl("leases") for router in [border, lamp]), 120)
-    second = net.phone("second", lamp)
-    second.claim(first.address, lamp)
-    assert second.lease(renew=True, wish=first.address) == first.address
-    second.wait_to_ping(SERVER)
-    near, far = connect(server, SERVER, second)
-    with near, far:
-        run(BUILD)
-        second.wait_to_ping(SERVER)
-        far.send(b"news")
-        assert near.recv(9) == b"news"
 
 
 def let_lease_end(phone: Phone, border: Router, lamp: Router, free_s: float) -> None:

@@ -70,7 +70,6 @@ void RestartFile::read_last(const std::string& hub_alias) {
   Fd file(open(path_.c_str(), O_RDWR | O_CLOEXEC));
   if (!file || read(file.get(), &header_, sizeof header_) != sizeof header_) return;
   if (mark() != hub_alias) return;
-  last_ran_ = header_.alive;
   const std::vector<Delivery> deliveries = read_up_to<Delivery>(file, bpf::kPhones);
   if (header_.version != kVersion) {
     for (const Delivery& each : deliveries) {

@@ -24,7 +24,6 @@ class RestartFile {
   // Those of its neighbours. Given once.
   std::map<NextHop, HopAddress> take_addresses() { return std::exchange(addresses_, {}); }
   // Until when the last daemon ran, or the clock's start if it left no file.
-  Time last_ran() const { return last_ran_; }
   // For the hub's alias. With no path, that has the router's id instead. Any thread may ask.
   std::string mark() const;
 
@@ -77,7 +76,6 @@ class RestartFile {
   KeptWays ways_;
   std::map<NextHop, HopAddress> addresses_;
   std::optional<Preserved> found_;
-  Time last_ran_;
   std::map<Ipv4, Mac> served_;
   std::atomic<uint32_t> hardware_ = kNoId;  // the last daemon's, until take_id()
   std::atomic<uint32_t> former_ = kNoId;

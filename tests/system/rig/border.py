@@ -2,13 +2,12 @@
 
 from .network import Network
 from .node import Node
-from .router import SOURCE, Router
+from .router import Router
 from .waiting import wait_for
 
 POOL6 = "2001:db8::/46"
 SERVER, SERVER6 = "198.51.100.2", "2001:db8:ffff::2"
 SECOND_GATEWAY = "198.51.100.9"  # for a test to give to the server
-FORMER_FIREWALL = SOURCE / "packaging/border.nft"
 
 
 def add_internet(net: Network) -> Node:
