@@ -24,7 +24,7 @@
 
 - One file, with the rest in entries that 0.5.0 passes over, would pass the 32 MB that it reads at about 600,000 admissions.
 
-**Fix.** [Plain forms](../../docs/records.md#beside-050), with checksums and a file of their own. A digest has both checksums, which shows the form that its sender reads. A neighbour gets no record before its digest has come.
+**Fix.** Plain forms, with checksums and a file of their own. A digest has both checksums, which shows the form that its sender reads. A neighbour gets no record before its digest has come.
 I first used a feature bit, but one more byte in each Hello changed every seeded run. One downloader of `none-of-200-downloaders-starves` then starved, on its own seed and on 1 of 20 others. That was not traced.
 
 A plain form looks like an order of 0.5.0's, which used to beat all of its version. It now goes by 0.5.0's own rank, and yields to a full form with its version and end.

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "records/admissions.hpp"
-
 namespace tidemesh::admin {
 namespace {
 
@@ -31,12 +29,10 @@ bool differ(const records::Stamp& now, const records::Stamp& other) {
 // The records of one message.
 class Load {
  public:
-  explicit Load(records::Form form) : form_(form) {}
-
   bool add(Record record) {
     const size_t before = out_.size();
     record.own = false;
-    pack(out_, preceding_, in_form(form_, std::move(record)), form_);
+    pack(out_, preceding_, record);
     if (out_.size() <= kRoomForRecords) return true;
     out_.truncate(before);
     return false;
@@ -44,7 +40,6 @@ class Load {
   Bytes packed() const { return out_.bytes(); }
 
  private:
-  const records::Form form_;
   Writer out_;
   records::Preceding preceding_;
 };
@@ -61,9 +56,7 @@ void Replicator::on_neighbour_up(NeighbourId neighbour) {
 }
 
 void Replicator::send_digest(NeighbourId to, bool wants_yours) {
-  channels_.send(
-      to, encode(Digest{clock(), records_.sum(records::Form::plain), wants_yours || !peers_.at(to).form_known,
-                        records_.stamp(), records_.sum()}));
+  channels_.send(to, encode(Digest{clock(), records_.sum(), wants_yours, records_.stamp()}));
 }
 
 void Replicator::send_records(NeighbourId to, Bytes packed, Records::Cause cause, std::optional<Rush> way) {
@@ -82,12 +75,9 @@ void Replicator::on_message(NeighbourId from, const Digest& digest) {
   if (digest.wants_yours) peer.pull_heard.reset();
   peer.unlike_sum.reset();
   peer.owed_clock |= clock() - digest.clock > kWorthTelling || differ(records_.stamp(), digest.stamp);
-  peer.form = digest.full_sum ? records::Form::full : records::Form::plain;
-  peer.form_known = true;
-  const uint32_t sum = digest.full_sum.value_or(digest.sum);
-  if (sum == records_.sum(peer.form)) return;
-  const bool under_way = peer.pull_heard && sum == peer.pulled_sum;
-  if (sum != 0 && !under_way) peer.unlike_sum = sum;
+  if (digest.sum == records_.sum()) return;
+  const bool under_way = peer.pull_heard && digest.sum == peer.pulled_sum;
+  if (digest.sum != 0 && !under_way) peer.unlike_sum = digest.sum;
   if (digest.wants_yours) send_digest(from, false);
 }
 
@@ -95,12 +85,11 @@ void Replicator::on_message(NeighbourId from, const Pull& pull) {
   if (pull.first_slot + pull.sums.size() > RecordSet::kSlots) return context_.count("malformed_messages");
   hear_clocks(from, pull.clock, pull.stamp);
   Peer& peer = peers_.at(from);
-  if (!peer.form_known) return;  // it will pull again, at the digest that is on its way
   size_t slot = pull.first_slot;
   for (const uint32_t sum : pull.sums) {
     // What comes later is owed anyway. Otherwise a router that is catching up would send back all that it
     // gets.
-    peer.pulled_slots[slot] = sum != records_.sum(peer.form, slot) && records_.sum(peer.form, slot) != 0;
+    peer.pulled_slots[slot] = sum != records_.sum(slot) && records_.sum(slot) != 0;
     ++slot;
   }
   peer.pulled_from = slot == RecordSet::kSlots ? std::optional(Name{}) : std::nullopt;
@@ -169,10 +158,8 @@ void Replicator::rush(const Name& name, Rush way) {
   const std::optional<Anchor> anchor = mesh_.find(way.to);
   const std::optional<NeighbourId> next = anchor ? mesh_.next_hop(*anchor) : std::nullopt;
   const std::optional<Record> record = records_.find(name);
-  if (!next || !record || !peers_.contains(*next) || !peers_.at(*next).form_known ||
-      !channels_.has_room(*next, kMostQueued))
-    return;
-  Load load(peers_.at(*next).form);
+  if (!next || !record || !peers_.contains(*next) || !channels_.has_room(*next, kMostQueued)) return;
+  Load load;
   load.add(*record);
   send_records(*next, load.packed(), Records::Cause::news, way);
 }
@@ -219,7 +206,7 @@ void Replicator::poll() {
 
 void Replicator::serve(NeighbourId neighbour, Peer& peer) {
   if (peer.owed_now || peer.owed_clock) send_owed(neighbour, peer);
-  if (peer.unlike_sum == records_.sum(peer.form)) peer.unlike_sum.reset();
+  if (peer.unlike_sum == records_.sum()) peer.unlike_sum.reset();
   if (peer.unlike_sum && !peer.pull_heard && !pulling()) pull(neighbour, peer);
   if (peer.owed_digest && !pulling()) {
     peer.owed_digest = false;
@@ -237,19 +224,15 @@ void Replicator::pull(NeighbourId neighbour, Peer& peer) {
   for (size_t first = 0; first < RecordSet::kSlots; first += kSumsInMessage) {
     Pull message{.clock = clock(), .first_slot = static_cast<uint16_t>(first), .stamp = records_.stamp()};
     for (size_t slot = first; slot < first + kSumsInMessage; ++slot)
-      message.sums.push_back(records_.sum(peer.form, slot));
+      message.sums.push_back(records_.sum(slot));
     channels_.send(neighbour, encode(message));
   }
 }
 
 void Replicator::send_owed(NeighbourId neighbour, Peer& peer) {
   std::vector<Name> owed = std::exchange(peer.owed, {});
-  if (!peer.form_known) {
-    peer.owed_now = peer.owed_clock = false;
-    return send_digest(neighbour, true);
-  }
   std::ranges::sort(owed);
-  Load load(peer.form);
+  Load load;
   auto next = owed.begin();
   while (next != owed.end()) {
     const std::optional<Record> record = records_.find(*next);
@@ -263,7 +246,7 @@ void Replicator::send_owed(NeighbourId neighbour, Peer& peer) {
 }
 
 void Replicator::send_pulled(NeighbourId neighbour, Peer& peer, const Name& from) {
-  Load load(peer.form);
+  Load load;
   size_t scanned = 0;
   if (peer.pulled_slots.any()) {
     records_.scan(from, [&](const Record& record) {

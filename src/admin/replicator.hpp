@@ -29,11 +29,10 @@ class Replicator final : records::RecordSet::Watcher {
   struct Digest {
     static constexpr Topic kTopic = Topic::record_digest;
     Duration clock{};
-    uint32_t sum = 0;  // of the plain forms
+    uint32_t sum = 0;
     bool wants_yours = false;
     records::Stamp stamp;
-    std::optional<uint32_t> full_sum;  // 0.5.0 has none
-    auto fields() { return std::tie(clock, sum, wants_yours, stamp, full_sum); }
+    auto fields() { return std::tie(clock, sum, wants_yours, stamp); }
   };
   // The sums of some slots. The one with the last slot asks for the records of all that differ.
   struct Pull {
@@ -92,8 +91,6 @@ class Replicator final : records::RecordSet::Watcher {
 
  private:
   struct Peer {
-    records::Form form = records::Form::plain;  // of what it is sent, and of both ends' sums
-    bool form_known = false;                    // from its digest
     // What it is to get.
     std::vector<records::Name> owed;
     bool owed_now = false;

@@ -89,15 +89,6 @@ void decide_on_id(Backup& backup, const std::string& state_dir, const std::strin
   backup.files[file.key()] = IdentityFile{theirs->mac, own.interfaces}.bytes();
 }
 
-// That daemon would leave files that it does not know unmerged, and so hold up every later restore.
-void fit_to_0_5_0(Backup& backup) {
-  backup.files.erase(os::kForgottenFile.name);
-  if (const auto full = backup.files.extract(os::kAdmissionsFile.name)) {
-    Buffer& plain = backup.files[os::kExpiringFile.name];
-    plain = records::ExpiringFile::plain_union(full.mapped(), plain);
-  }
-}
-
 bool merged(const std::string& state_dir) {
   if (rmdir((state_dir + os::WatchedFile::kRestored).c_str()) < 0) return errno == ENOENT;
   os::sync_folder(state_dir);
@@ -176,7 +167,6 @@ void restore(const std::string& source, const std::string& control_socket, IfFor
   const os::Fd turn = take_turn(control_socket + ".restore");
   decide_on_id(backup, state_dir, control_socket, if_foreign);
   if (status.value("history_days", Json()) == 0) backup.history.clear();
-  if (status.at("version") == "0.5.0") fit_to_0_5_0(backup);
   hand_over(backup, state_dir);
   if (backup.files.contains(os::kIdentityFile.name))
     fmt::print("This router takes the backup's id. With an operator's key, enrol it anew under that id.\n");

@@ -1,33 +1,33 @@
 #include "commands/record_files.hpp"
 
 #include "linux/io/state_files.hpp"
+#include "store/log.hpp"
 
 namespace tidemesh::shell {
 
 RecordFiles::RecordFiles(os::Disk& disk, const std::string& state_dir, records::RecordSet& records)
     : disk_(disk),
       lasting_path_(os::kNoticesFile.in(state_dir)),
+      expiring_path_(os::kAdmissionsFile.in(state_dir)),
+      older_path_(os::kExpiringFile.in(state_dir)),
       records_(records),
       lasting_revision_(load_lasting(disk.read(lasting_path_, os::kNoticesFile.largest))) {
   // These are read last, since each revocation has all admissions looked through.
-  const Buffer full = disk.read(os::kAdmissionsFile.in(state_dir), os::kAdmissionsFile.largest);
-  const Buffer plain = disk.read(os::kExpiringFile.in(state_dir), os::kExpiringFile.largest);
-  for (const Bytes file : {Bytes(full), Bytes(plain)}) records::ExpiringFile::load_clocks(records, file);
-  expiring_.emplace_back(os::kAdmissionsFile.in(state_dir), records, full, records::Form::full);
-  expiring_.emplace_back(os::kExpiringFile.in(state_dir), records, plain, records::Form::plain);
+  const Buffer file = disk.read(expiring_path_, os::kAdmissionsFile.largest);
+  const Buffer older = disk.read(older_path_, os::kExpiringFile.largest);
+  for (const Bytes each : {Bytes(file), Bytes(older)}) records::ExpiringFile::load_clocks(records, each);
+  expiring_ = std::make_unique<records::ExpiringFile>(records, file);
+  if (!store::read(older).entries.empty()) take_older(older);
 }
 
 void RecordFiles::poll() {
   poll_lasting();
-  take_found_expiring();
-  for (Expiring& each : expiring_) write(each);
+  poll_expiring();
 }
 
 void RecordFiles::save_all() {
-  for (Expiring& each : expiring_) {
-    if (each.write) disk_.finish();
-    each.file.hurry();
-  }
+  if (write_) disk_.finish();
+  expiring_->hurry();
 }
 
 uint64_t RecordFiles::load_lasting(Bytes file) {
@@ -48,42 +48,42 @@ os::Disk::Receipt RecordFiles::save_lasting() {
   return lasting_saved_;
 }
 
-void RecordFiles::take_found_expiring() {
-  std::vector<std::pair<Expiring*, Buffer>> all;
-  for (Expiring& each : expiring_) {
-    if (std::optional<Buffer> found = disk_.found(each.path)) all.emplace_back(&each, *std::move(found));
-  }
-  for (const auto& [expiring, found] : all) records::ExpiringFile::load_clocks(records_, found);
-  for (const auto& [expiring, found] : all) {
-    expiring->write = nullptr;
-    expiring->file.on_found(found);
-  }
+void RecordFiles::take_older(Bytes file) {
+  expiring_->on_found(file);
+  older_copied_ = save_expiring();
 }
 
-void RecordFiles::write(Expiring& expiring) {
-  if (expiring.write) {
-    if (!expiring.write()) return;
-    expiring.write = nullptr;
-    expiring.writes_done = expiring.writes_begun;
+void RecordFiles::poll_expiring() {
+  const std::optional<Buffer> found = disk_.found(expiring_path_);
+  const std::optional<Buffer> older = disk_.found(older_path_);
+  if (older) records::ExpiringFile::load_clocks(records_, *older);
+  if (found) {
+    write_ = nullptr;
+    expiring_->on_found(*found);
   }
-  std::optional<records::ExpiringFile::Write> next = expiring.file.next_write();
+  if (older) take_older(*older);
+  if (write_) {
+    if (!write_()) return;
+    write_ = nullptr;
+    writes_done_ = writes_begun_;
+  }
+  if (older_copied_ && older_copied_()) {
+    older_copied_ = nullptr;
+    Writer no_entries;
+    store::write_header(no_entries);
+    disk_.save(older_path_, no_entries.take());
+  }
+  std::optional<records::ExpiringFile::Write> next = expiring_->next_write();
   if (!next) return;
-  ++expiring.writes_begun;
-  expiring.write = next->replaces ? disk_.save(expiring.path, std::move(next->bytes))
-                                  : disk_.append(expiring.path, std::move(next->bytes));
+  ++writes_begun_;
+  write_ = next->replaces ? disk_.save(expiring_path_, std::move(next->bytes))
+                          : disk_.append(expiring_path_, std::move(next->bytes));
 }
 
 os::Disk::Receipt RecordFiles::save_expiring() {
-  std::vector<std::pair<const Expiring*, uint64_t>> awaited;
-  for (Expiring& each : expiring_) {
-    const bool unwritten = each.file.has_unwritten();
-    if (unwritten) each.file.hurry();
-    awaited.emplace_back(&each, each.writes_begun + (unwritten ? 1 : 0));
-  }
-  return [awaited] {
-    return std::ranges::all_of(awaited,
-                               [](const auto& each) { return each.first->writes_done >= each.second; });
-  };
+  const bool unwritten = expiring_->has_unwritten();
+  if (unwritten) expiring_->hurry();
+  return [this, awaited = writes_begun_ + (unwritten ? 1 : 0)] { return writes_done_ >= awaited; };
 }
 
 }  // namespace tidemesh::shell

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <list>
-
 #include "linux/io/disk.hpp"
 #include "records/expiring_file.hpp"
 
@@ -21,29 +19,24 @@ class RecordFiles {
   os::Disk& disk() const { return disk_; }
 
  private:
-  struct Expiring {
-    Expiring(std::string at, records::RecordSet& records, Bytes bytes, records::Form form)
-        : path(std::move(at)), file(records, bytes, form) {}
-
-    const std::string path;
-    records::ExpiringFile file;
-    os::Disk::Receipt write;  // the one under way
-    uint64_t writes_begun = 0;
-    uint64_t writes_done = 0;
-  };
-
   // Gives their revision.
   uint64_t load_lasting(Bytes file);
   void poll_lasting();
-  void take_found_expiring();
-  void write(Expiring& expiring);
+  void take_older(Bytes file);
+  void poll_expiring();
 
   os::Disk& disk_;
   const std::string lasting_path_;
+  const std::string expiring_path_;
+  const std::string older_path_;
   records::RecordSet& records_;
   uint64_t lasting_revision_;
   os::Disk::Receipt lasting_saved_ = [] { return true; };
-  std::list<Expiring> expiring_;  // one for each form
+  std::unique_ptr<records::ExpiringFile> expiring_;
+  os::Disk::Receipt write_;  // the one under way
+  uint64_t writes_begun_ = 0;
+  uint64_t writes_done_ = 0;
+  os::Disk::Receipt older_copied_;  // while the older file is yet to be emptied
 };
 
 }  // namespace tidemesh::shell

@@ -23,7 +23,7 @@ void consult_wall_clock(records::RecordSet& records) {
   records.consult_wall_clock(wall_now().time_since_epoch(), wall_time_synchronised());
 }
 
-bool wants_drafts(const Json& request, const Settings& settings) {
+bool check_signer(const Json& request, const Settings& settings) {
   const std::optional<PublicKey> signer = parse_key(request.value("signer", ""));
   if (signer == settings.operator_key) return signer.has_value();
   if (!signer)
@@ -33,15 +33,17 @@ bool wants_drafts(const Json& request, const Settings& settings) {
                                                     : "this router has no operator_key in its configuration");
 }
 
+bool wants_drafts(const Json& request, const Settings& settings) {
+  const bool signs = check_signer(request, settings);
+  if (signs && !request.value("knows_pardons", false))
+    throw std::invalid_argument("this tidemeshctl is too old to sign orders; install a later package");
+  return signs;
+}
+
 Json drafts_of(records::RecordSet& records, const std::function<void()>& give_order) {
   Json drafts = Json::array();
   for (const Record& record : records.draft(give_order)) drafts.push_back(hex_of(record));
   return drafts;
-}
-
-records::Signable signable_by(const Json& request) {
-  using enum records::Signable;
-  return request.contains("signer") && !request.value("knows_pardons", false) ? as_in_0_5_0 : anything;
 }
 
 Answer list_records(const records::RecordSet& records) {
@@ -50,7 +52,7 @@ Answer list_records(const records::RecordSet& records) {
 }
 
 void take_signed(records::RecordSet& records, const Json& request) {
-  if (!wants_drafts(request, records.context().settings))
+  if (!check_signer(request, records.context().settings))
     throw std::invalid_argument("the signer is missing");
   consult_wall_clock(records);
   for (const Json& hex : request.at("records")) {

@@ -15,11 +15,12 @@ records::Record record_in(const Json& hex);
 // Comes before each order, signed or not.
 void consult_wall_clock(records::RecordSet& records);
 
-// Whether the request wants drafts. Throws std::invalid_argument unless it names this router's operator's
+// Whether the request has a signer. Throws std::invalid_argument unless it names this router's operator's
 // key, or neither has one.
+bool check_signer(const Json& request, const Settings& settings);
+// The same for a ban, an unban or a switch, which 0.5.0's tidemeshctl would sign only in part.
 bool wants_drafts(const Json& request, const Settings& settings);
 Json drafts_of(records::RecordSet& records, const std::function<void()>& give_order);
-records::Signable signable_by(const Json& request);
 // All that `enrol` and `revoke` must know.
 Answer list_records(const records::RecordSet& records);
 // Throws std::invalid_argument at the first that is not taken.

@@ -14,8 +14,8 @@ class Bans {
   }
 
   // These throw std::invalid_argument, with the reason.
-  void ban(Mac phone, const std::string& note, records::Signable signable);
-  void lift(Mac phone, records::Signable signable);
+  void ban(Mac phone, const std::string& note);
+  void lift(Mac phone);
 
   void poll();
   // Each with its note.

@@ -171,8 +171,7 @@ std::optional<Reply> OperatorCommands::on_request(const std::string& command, co
   if (command == "switch") return switch_all(request);
   if (command == "bans") return Reply{list_bans()};
   if (command == "ban") return ban(request);
-  if (command == "unban")
-    return give_order(request, {}, [&] { bans_.lift(mac_in(request), signable_by(request)); });
+  if (command == "unban") return give_order(request, {}, [&] { bans_.lift(mac_in(request)); });
   if (command == "records") return records_once_caught_up(request);
   if (command == "signed") return take_signed_order(request);
   return admissions_.on_request(command, request);
@@ -188,7 +187,7 @@ Reply OperatorCommands::give_order(const Json& request, Json answer, const std::
 }
 
 Reply OperatorCommands::records_once_caught_up(const Json& request) {
-  wants_drafts(request, config_.settings);
+  check_signer(request, config_.settings);
   return when(
       [this, latest = os::now() + kLongestCatchUp] {
         return !admin().replicator.catching_up() || os::now() > latest;
@@ -206,7 +205,7 @@ Reply OperatorCommands::take_signed_order(const Json& request) {
 Reply OperatorCommands::ban(const Json& request) {
   const Mac phone = mac_in(request);
   return give_order(request, banned(phone) ? Json{{"already", true}} : Json(),
-                    [&] { bans_.ban(phone, request.value("note", ""), signable_by(request)); });
+                    [&] { bans_.ban(phone, request.value("note", "")); });
 }
 
 Reply OperatorCommands::surveyed(bool links, std::function<Answer()> make) {

@@ -48,6 +48,11 @@ Record AdmissionOrder::put_together() const {
                          (era != Stamp::kTrue ? kHasEra : 0) | (giver != kUnknownGiver ? kHasGiver : 0) |
                          (past != 0 || !followed.empty() ? kHasPast : 0);
   Writer out;
+  if (!stamped() && giver == kUnknownGiver) {
+    if (whole.ends != until) out.varint(whole.ends - until);
+    whole.value.assign(out.bytes().begin(), out.bytes().end());
+    return whole;
+  }
   out.varint(whole.ends - until).varint(millisecond << kFlagBits | flags);
   if ((flags & kHasLength) != 0) out.varint(length);
   if ((flags & kHasGiver) != 0) out.number(giver, kGiverBytes);
@@ -58,7 +63,7 @@ Record AdmissionOrder::put_together() const {
     wire::put(out, followed);
   }
   whole.value.assign(out.bytes().begin(), out.bytes().end());
-  return in_form(stamped() || giver != kUnknownGiver ? Form::full : Form::plain, whole);
+  return whole;
 }
 
 Stamp AdmissionOrder::stamp() const {
@@ -120,7 +125,7 @@ void AdmissionOrder::replace(const AdmissionOrder& loser) {
   if (undone) until = replaced.until;
 }
 
-// A loser with no stamp may be the plain form of this giver's own order, which must not outlast its
+// A loser with no stamp may be the older file's copy of this giver's own order, which must not outlast its
 // revocation. It is surely not if it has the version of a replaced one that had no stamp either.
 void AdmissionOrder::overrule(const AdmissionOrder& loser) {
   if (!stamped()) return;

@@ -6,8 +6,7 @@ namespace tidemesh::records {
 
 // An admission's record, taken apart so that it can be changed. Its version is the second of its stamp.
 struct AdmissionOrder {
-  // A plain form has no stamp. Nor has an order of 0.5.0's, which keeps the version of the one that it
-  // replaces.
+  // An order from the older file has no stamp. One of 0.5.0's has the version of the order that it replaced.
   static constexpr uint32_t kUnstamped = 1000;
   static constexpr size_t kMostFollowed = 4;
 

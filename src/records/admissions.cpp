@@ -7,7 +7,7 @@ namespace {
 
 using Order = AdmissionOrder;
 
-// It outlasts both, and outranks them by the rule that 0.5.0 goes by.
+// It outlasts and outranks both.
 Record in_place_of(Order winner, const Record& one, const Record& other) {
   winner.record.ends = std::max(one.ends, other.ends);
   const Record whole = winner.put_together();
@@ -47,15 +47,6 @@ bool admit(RecordSet& records, Mac phone, Seconds length) {
     order.record.ends = std::max(order.record.ends, found->ends + 1);
   }
   return records.merge(order.put_together());
-}
-
-Record in_form(Form form, Record record) {
-  if (form == Form::full || !record.is_admission()) return record;
-  const Buffer value(record.value.begin(), record.value.end());
-  Writer out;
-  if (const uint32_t early = Reader(value).varint(); early != 0) out.varint(early);
-  record.value.assign(out.bytes().begin(), out.bytes().end());
-  return record;
 }
 
 Record later_admission(const OrderClock& clock, const Record& held, const Record& heard) {

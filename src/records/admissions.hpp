@@ -23,8 +23,6 @@ inline Name admission_of(Mac phone) { return {Kind::admission, phone.number()}; 
 // For that long from now, in place of any earlier admission. A length of 0 ends it. False if there is no
 // room.
 bool admit(RecordSet& records, Mac phone, Seconds length);
-// An admission's plain form says only when it ends. Any other record is the same in both forms.
-Record in_form(Form form, Record record);
 // The later of two orders for one phone, in a record that outlasts and outranks the other.
 Record later_admission(const OrderClock& clock, const Record& held, const Record& heard);
 

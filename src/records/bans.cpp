@@ -5,10 +5,6 @@
 namespace tidemesh::records {
 namespace {
 
-// A further ban takes the last one's name, unless it may void the others. That leaves half the room to
-// merges.
-constexpr size_t kMostNamesOfAPhone = RecordSet::kMost[RecordSet::bans].records / kMostBannedPhones / 2;
-
 // Stamps of different eras cannot be compared, so a phone has a pardon for each.
 Name pardon_of(Mac phone, const Stamp& stamp) { return {Kind::pardon, phone.number(), stamp.era}; }
 
@@ -53,38 +49,30 @@ void make_void(RecordSet& records, const Name& name) {
 
 }  // namespace
 
-void ban(RecordSet& records, Mac phone, const std::string& note, Signable signable) {
+void ban(RecordSet& records, Mac phone, const std::string& note) {
   Ban fresh{phone, note, records.stamp()};
   if (const std::optional<Record> pardon = records.find(pardon_of(phone, fresh.given)))
     fresh.given.time = std::max(fresh.given.time, stamp_of(*pardon).time);
   auto earlier = all_bans(records);
   std::erase_if(earlier, [&](const auto& each) { return each.second.phone != phone; });
-  const bool may_void = signable == Signable::anything;
-  const bool no_room = records.count(RecordSet::bans) >= RecordSet::kMost[RecordSet::bans].records ||
-                       (!may_void && earlier.size() >= kMostNamesOfAPhone);
+  const bool no_room = records.count(RecordSet::bans) >= RecordSet::kMost[RecordSet::bans].records;
   const Name name = no_room && !earlier.empty() ? earlier.back().first.name : records.new_name(Kind::ban);
   records.post(name, to_value(fresh));
   // The last one stays, since a router may hear that the others are void before it hears of the new one.
-  for (size_t i = 0; may_void && i + 1 < earlier.size(); ++i) make_void(records, earlier[i].first.name);
+  for (size_t i = 0; i + 1 < earlier.size(); ++i) make_void(records, earlier[i].first.name);
 }
 
-void unban(RecordSet& records, Mac phone, Signable signable) {
+void unban(RecordSet& records, Mac phone) {
   for (const auto& [record, ban] : all_bans(records)) {
     if (ban.phone == phone || pardoned(records, ban)) make_void(records, record.name);
   }
   const Stamp now = records.stamp();
-  if (now.era == Stamp::kInterrupted || signable != Signable::anything) return;
+  if (now.era == Stamp::kInterrupted) return;
   const Buffer time = Writer().number(now.time / 1ms, kTimeBytes).take();
   Record pardon{.name = pardon_of(phone, now),
                 .version = static_cast<uint32_t>(now.time / 1s),
                 .value = {time.begin(), time.end()}};
   if (records.is_news(pardon)) records.merge(pardon);
-}
-
-std::vector<Record> pardoned_bans(const RecordSet& records) {
-  std::vector<Record> bans = records.all_of(Kind::ban);
-  std::erase_if(bans, [&](const Record& each) { return !pardoned(records, value_of<Ban>(each)); });
-  return bans;
 }
 
 void void_pardoned_bans(RecordSet& records) {

@@ -19,14 +19,9 @@ struct Ban {
   auto fields() { return std::tie(phone, note, given); }
 };
 
-// An update leaves 0.5.0's tidemeshctl in place. That signs no span for `ban`, and no pardon.
-enum class Signable : uint8_t { anything, as_in_0_5_0 };
-
-void ban(RecordSet& records, Mac phone, const std::string& note, Signable signable = Signable::anything);
-void unban(RecordSet& records, Mac phone, Signable signable = Signable::anything);
-std::vector<Record> pardoned_bans(const RecordSet& records);
-// For routers that know no pardons, and for the day when the pardon is forgotten. An unban does this too,
-// but not for a pardon of another era's.
+void ban(RecordSet& records, Mac phone, const std::string& note);
+void unban(RecordSet& records, Mac phone);
+// For the day when the pardon is forgotten. An unban does this too, but not for a pardon of another era's.
 void void_pardoned_bans(RecordSet& records);
 // Each with its latest note.
 std::map<Mac, std::string> banned_phones(const RecordSet& records);

@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "core/messages.hpp"
-#include "records/admissions.hpp"
 #include "records/members.hpp"
 #include "store/log.hpp"
 
@@ -15,17 +14,13 @@ namespace {
 constexpr int kBurst = 32;
 // A power cut may itself split the district, so each router needs all that it has had time to hear.
 constexpr Duration kGap = 5s;
-// The plain file is only for going back. Routers differ in its gap, so some router has always just written.
-constexpr Duration kShortestGap = 8min;
-constexpr Duration kLongestGap = 12min;
 // If every router loses power, admissions grow by the time since the last of them saved the clock.
 constexpr Duration kClockSavedEvery = 15min;
 // One of this size wastes little of the flash, and would waste memory if it waited.
 constexpr size_t kLargeWrite = 64 << 10;
 constexpr size_t kMostFresh = 256;
 constexpr size_t kUsualRecordBytes = 16;
-// After the reading, an entry may have this and then Clocks. To 0.5.0 it is a number too long, and so a
-// malformed record, which it passes over.
+// After the reading, an entry may have this and then Clocks. It is a number too long to begin a record.
 constexpr std::array<uint8_t, 10> kClocksMark{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff};
 constexpr size_t kNotWorthReplacing = 16 << 10;
 
@@ -70,11 +65,11 @@ Bytes records_in(Bytes entry) {
 
 class Entries {
  public:
-  Entries(Writer& file, Duration clock, Form form) : file_(file), form_(form) { entry_.u32(clock / 1s); }
+  Entries(Writer& file, Duration clock) : file_(file) { entry_.u32(clock / 1s); }
 
   void add(const Record& record) {
     const size_t before = entry_.size();
-    pack(entry_, preceding_, in_form(form_, record), form_);
+    pack(entry_, preceding_, record);
     if (entry_.size() <= store::kMaxEntry) return;
     entry_.truncate(before);
     finish();
@@ -88,21 +83,17 @@ class Entries {
 
  private:
   Writer& file_;
-  const Form form_;
   Writer entry_;
   Preceding preceding_;
 };
 
 }  // namespace
 
-ExpiringFile::ExpiringFile(RecordSet& records, Bytes file, Form form)
+ExpiringFile::ExpiringFile(RecordSet& records, Bytes file)
     : Watcher(records),
       records_(records),
       context_(records.context()),
-      form_(form),
-      ration_(
-          1.0s / (form == Form::full ? kGap : Random(context_.id.value).between(kShortestGap, kLongestGap)),
-          kBurst),
+      ration_(1.0s / kGap, kBurst),
       written_(context_.now),
       size_(file.size()),
       replace_(file.empty() && records.expiring() > 0) {
@@ -137,38 +128,8 @@ uint32_t ExpiringFile::load_clocks(RecordSet& records, Bytes file) {
   return era;
 }
 
-Buffer ExpiringFile::plain_union(Bytes full, Bytes plain) {
-  PackedRecords highest;
-  const auto add = [&](const Record& record) {
-    bool outranked = false;
-    highest.scan(record.name, [&](const Record& held) {
-      outranked = held.name == record.name && held.rank() >= record.rank();
-      return false;
-    });
-    if (!outranked && record.well_formed()) highest.put(record);
-  };
-  Seconds latest = 0s;
-  for (const Bytes file : {full, plain}) {
-    const std::vector<Bytes> entries = store::read(file).entries;
-    for (const Bytes entry : entries) {
-      latest = std::max(latest, Seconds(Reader(entry).u32()));
-      for (Unpacker in(records_in(entry)); const Record* record = in.next();)
-        add(in_form(Form::plain, *record));
-    }
-  }
-  Writer file;
-  store::write_header(file);
-  Entries entries(file, latest, Form::plain);
-  highest.scan({}, [&](const Record& record) {
-    entries.add(record);
-    return true;
-  });
-  entries.finish();
-  return file.take();
-}
-
 void ExpiringFile::load(Bytes file) {
-  if (form_ == Form::full) saved_era_ = load_clocks(records_, file);
+  saved_era_ = load_clocks(records_, file);
   const std::vector<Bytes> entries = store::read(file).entries;
   records_.undo_revoked_after([&] {
     loading_ = true;
@@ -206,10 +167,10 @@ size_t ExpiringFile::needed_bytes() const {
 // The file is replaced once half of it is outdated. That also bounds what waits for a disk that has failed.
 void ExpiringFile::pack_fresh() {
   std::ranges::sort(fresh_, {}, &Record::name);
-  Entries entries(unwritten_, records_.clock(), form_);
+  Entries entries(unwritten_, records_.clock());
   for (const Record& record : std::exchange(fresh_, {})) entries.add(record);
   entries.finish();
-  if (size_ + unwritten_.size() > std::min(2 * needed_bytes() + kNotWorthReplacing, largest(form_)))
+  if (size_ + unwritten_.size() > std::min(2 * needed_bytes() + kNotWorthReplacing, kLargest))
     replace_ = true;
 }
 
@@ -222,13 +183,12 @@ std::optional<ExpiringFile::Write> ExpiringFile::next_write() {
   const Time now = context_.now;
   const size_t count = records_.expiring();
   const bool clock_due = now - written_ >= (std::exchange(hurried_, false) ? 1s : kClockSavedEvery);
-  const bool new_era =
-      form_ == Form::full && std::exchange(saved_era_, records_.stamp().era) != records_.stamp().era;
+  const bool new_era = std::exchange(saved_era_, records_.stamp().era) != records_.stamp().era;
   if (!has_unwritten() && !(has_records_ && clock_due) && !new_era) return std::nullopt;
   ration_.try_spend(now);
   written_ = now;
   has_records_ = count > 0;
-  if (form_ == Form::full) write_clocks(unwritten_, records_);
+  write_clocks(unwritten_, records_);
   pack_fresh();
   unsaved_ = std::vector<uint32_t>();
   Write write{std::exchange(unwritten_, {}).take(),
@@ -246,8 +206,8 @@ Buffer ExpiringFile::whole() const {
   Writer file;
   file.zeros(needed_bytes()).clear();  // or as it grew, it would be in memory twice
   store::write_header(file);
-  if (form_ == Form::full) write_clocks(file, records_);
-  Entries entries(file, records_.clock(), form_);
+  write_clocks(file, records_);
+  Entries entries(file, records_.clock());
   records_.scan({}, [&](const Record& record) {
     if (record.expires()) entries.add(record);
     return true;

@@ -9,21 +9,18 @@ namespace tidemesh::records {
 // so changes are appended, and writes are rationed to spare the flash.
 class ExpiringFile final : RecordSet::Watcher {
  public:
-  // As much as a daemon reads. The plain file's limit is 0.5.0's.
-  static constexpr size_t largest(Form form) { return form == Form::full ? 64 << 20 : 32 << 20; }
+  static constexpr size_t kLargest = 64 << 20;  // as much as a daemon reads
 
   struct Write {
     Buffer bytes;
     bool replaces = false;  // or else they are appended
   };
 
-  // Merges what the file holds, but not a plain one's clock.
-  ExpiringFile(RecordSet& records, Bytes file, Form form = Form::full);
-  // Both files' clocks must be heard before any record, or one's lead would be taken for a power
-  // cut. Gives the era that is resumed.
+  // Merges what the file holds.
+  ExpiringFile(RecordSet& records, Bytes file);
+  // If there are two files, both clocks must be heard before any record, or one's lead would be taken for a
+  // power cut. Gives the era that is resumed.
   static uint32_t load_clocks(RecordSet& records, Bytes file);
-  // A plain file with the latest of both. Either may be the newer.
-  static Buffer plain_union(Bytes full, Bytes plain);
 
   // Merges a file that has taken its place, or a backup's.
   void on_found(Bytes file);
@@ -45,7 +42,6 @@ class ExpiringFile final : RecordSet::Watcher {
 
   RecordSet& records_;
   const Context& context_;
-  const Form form_;
   TokenBucket ration_;
   Time written_;               // when the clock last was
   std::vector<Record> fresh_;  // gathered, since they pack better in order

@@ -22,8 +22,6 @@ bool are_halves(const Record& low, const Record& high) {
 std::vector<Record> joined_spans(const std::vector<Record>& known, const PublicKey& signer) {
   std::vector<Record> spans = known;
   std::erase_if(spans, [](const Record& each) { return each.name.kind != Kind::ban || !each.void_from; });
-  std::ranges::sort(spans, {}, [](const Record& each) { return std::tie(each.version, each.name); });
-  spans.resize(spans.size() - std::min(spans.size(), kSpansLeftApart));
   std::erase_if(spans, [&](const Record& each) { return !signed_by(signer, each); });
   std::ranges::sort(spans, {}, &Record::name);
 

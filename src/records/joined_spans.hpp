@@ -7,10 +7,6 @@
 
 namespace tidemesh::records {
 
-// Where 0.5.0 has a span that is later than the one that joins it, it drops the signature. So the latest
-// wait.
-inline constexpr size_t kSpansLeftApart = 1024;
-
 // Routers cannot join signed spans, so the operator signs these in their place. They void only names that
 // spans among `known` void already, with that signer's signature.
 std::vector<Record> joined_spans(const std::vector<Record>& known, const PublicKey& signer);

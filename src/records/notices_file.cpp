@@ -1,11 +1,8 @@
 #include "records/notices_file.hpp"
 
-#include <fmt/format.h>
-
 #include <charconv>
 
 #include "core/sealed.hpp"
-#include "records/bans.hpp"
 #include "records/values.hpp"
 
 namespace tidemesh::records {
@@ -38,13 +35,13 @@ struct BareBan {
   std::string note;
   auto fields() { return std::tie(phone, note); }
 };
-// The three lists are 0.4.0's, so a router whose upgrade fails falls back with its bans and orders.
+// Only files of 0.4.0 to 0.5.1 have anything in the three lists.
 struct Contents {
   std::vector<Notice> notices;
   std::vector<LiftedBans> lifted;
   std::vector<NamedBan> bans;
-  Bytes others;  // packed: whatever those lists cannot say exactly
-  // So many at the end of `lifted` are only for earlier releases, which know no pardons.
+  Bytes others;  // packed
+  // So many at the end of `lifted` were written for releases that knew no pardons.
   uint32_t pardoned = 0;
   auto fields() { return std::tie(notices, lifted, bans, others, pardoned); }
 };
@@ -142,34 +139,11 @@ std::optional<std::vector<Record>> read_list(Bytes list) {
 }  // namespace
 
 Buffer notices_file(const RecordSet& records) {
-  Contents contents;
-  Writer others;
+  Writer packed;
   Preceding preceding;
-  for (const Record& record : records.lasting()) {
-    const auto listed = [&]<typename Item>(std::vector<Item>& list, const Item& item) {
-      const bool exact = record_of(item) == record;
-      if (exact) list.push_back(item);
-      return exact;
-    };
-    const auto [kind, subject, number] = record.name;
-    const std::string key = fmt::format("{}{:08x}", kind == Kind::switch_order ? kOrder : kTerms, subject);
-    const Ban ban = value_of<Ban>(record);
-    const NamedBan named{{subject}, number, ban.phone, record.version, ban.note};
-    const bool is_ban = kind == Kind::ban && record.value.starts_with(to_value(BareBan{ban.phone, ban.note}));
-    // The whole record outranks what the list can say of it.
-    if (is_ban) contents.bans.push_back(named);
-    if (!listed(contents.notices, {key, record.version, record.value}) &&
-        !listed(contents.lifted, {{subject}, record.first_name().number, number, record.version}) &&
-        record_of(named) != record)
-      pack(others, preceding, record);
-  }
-  for (const Record& ban : pardoned_bans(records)) {
-    contents.lifted.push_back({{ban.name.subject}, ban.name.number, ban.name.number, ban.version});
-    ++contents.pardoned;
-  }
-  contents.others = others.bytes();
+  for (const Record& record : records.lasting()) pack(packed, preceding, record);
   Writer out;
-  wire::put(out, std::move(contents));
+  wire::put(out, Contents{.others = packed.bytes()});
   return seal(out.bytes());
 }
 

@@ -31,10 +31,6 @@ void OrderClock::on_order(const Stamp& stamp) {
   if (!reading_at(stamp)) last_undated_ = context_.now;
 }
 
-void OrderClock::on_plain_order(Duration time) {
-  if (time > now().time + kSlack) hear({.time = time});
-}
-
 // `lead` is that era's over the present one.
 void OrderClock::enter(uint32_t era, Duration lead) {
   if (era == era_) return;

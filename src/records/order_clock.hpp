@@ -38,8 +38,6 @@ class OrderClock {
   void on_order(const Stamp& stamp);
   // Each such order had come by this reading.
   Duration last_undated() const { return now().time - (context_.now - last_undated_); }
-  // 0.5.0 passes on no reading of this clock, but for the second of each order's stamp.
-  void on_plain_order(Duration time);
   // Before each order. `wall` is the time since 1970, and `synchronised` says that a time server gave it.
   void consult(Duration wall, bool synchronised);
   void hear(const Stamp& reading);

@@ -12,7 +12,7 @@ static_assert(kLargestBlock > 2 * kLongestPacked, "each half of a block must hol
 class PackedRecords::Builder {
  public:
   void add(const Record& record) {
-    pack(out_, preceding_, record, Form::full);
+    pack(out_, preceding_, record);
     if (record.expires()) earliest_ = std::min(earliest_, record.ends);
   }
   void add_rest(Unpacker in) {
@@ -55,10 +55,10 @@ void PackedRecords::splice(const Name& name, const Record* replacement) {
   Writer out;
   out.put(old.first(before));
   if (replacement != nullptr) {
-    pack(out, preceding, *replacement, Form::full);
+    pack(out, preceding, *replacement);
     if (replacement->expires()) block.earliest = std::min(block.earliest, replacement->ends);
   }
-  if (next != nullptr) pack(out, preceding, *next, Form::full);
+  if (next != nullptr) pack(out, preceding, *next);
   out.put(old.last(in.bytes_left()));
 
   if (out.empty()) {

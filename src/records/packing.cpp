@@ -43,7 +43,7 @@ void get_brief(Reader& in, std::string& value) {
 
 }  // namespace
 
-void pack(Writer& out, Preceding& preceding, const Record& record, Form form) {
+void pack(Writer& out, Preceding& preceding, const Record& record) {
   const Name& name = record.name;
   const uint64_t step = name.subject - preceding.subject;
   const uint64_t own = record.own ? kOwn : 0;
@@ -52,7 +52,7 @@ void pack(Writer& out, Preceding& preceding, const Record& record, Form form) {
       name.kind == preceding.kind && step >> (64 - kFlagBits) == 0 && !has_rare_fields(record);
   if (follows && record.version == 0 && record.value.empty()) {
     out.long_varint(step << kFlagBits | own);
-  } else if (follows && step != 0 && form == Form::full) {
+  } else if (follows && step != 0) {
     // What was ordered so much later mostly ends as much later.
     out.long_varint(step << kFlagBits | own | kHasFields)
         .varint(zigzag(record.version - preceding.version - later));

@@ -18,7 +18,7 @@ struct Preceding {
   std::string value;
 };
 
-void pack(Writer& out, Preceding& preceding, const Record& record, Form form = Form::plain);
+void pack(Writer& out, Preceding& preceding, const Record& record);
 
 class Unpacker {
  public:

@@ -41,10 +41,6 @@ inline constexpr Duration kLastReading = Seconds(0xf000'0000);
 inline constexpr size_t kLongestValue = 144;
 inline constexpr size_t kLongestSignature = 64;
 
-// `plain` is for 0.5.0, which has no room for admissions' stamps and givers, and cannot read the packing that
-// halves them.
-enum class Form : uint8_t { plain, full };
-
 struct Record {
   Name name;
   uint32_t version = 0;
@@ -64,7 +60,7 @@ struct Record {
            (!void_from || (*void_from <= name.number && withdrawn()));
   }
   Name first_name() const { return {name.kind, name.subject, void_from.value_or(name.number)}; }
-  // Of two with one name, every release keeps the higher.
+  // Of two with one name, the higher is kept.
   auto rank() const { return std::tie(version, ends, value, signature); }
   bool operator==(const Record&) const = default;
 };

@@ -176,7 +176,7 @@ bool RecordSet::take(Record record) {
   }
   if (old) remove(*old);
   if (!keep(record, old.has_value())) return false;
-  if (record.name.kind == Kind::member) on_member(record, old);
+  if (record.name.kind == Kind::member) on_member(record);
   return true;
 }
 
@@ -225,8 +225,7 @@ bool RecordSet::keep(Record record, bool replaces) {
   if (needs_signature(record)) highest_version_ = std::max(highest_version_, record.version);
   if (record.is_admission()) {
     const AdmissionOrder order(record);
-    order.stamped() ? order_clock_.on_order(order.stamp())
-                    : order_clock_.on_plain_order(Seconds(record.version));
+    if (order.stamped()) order_clock_.on_order(order.stamp());
   }
   records_.put(record);
   account(record, 1);
@@ -234,12 +233,10 @@ bool RecordSet::keep(Record record, bool replaces) {
   return true;
 }
 
-void RecordSet::on_member(const Record& member, const std::optional<Record>& old) {
+void RecordSet::on_member(const Record& member) {
   const auto router = static_cast<uint32_t>(member.name.subject);
   if (member.name != Name{Kind::member, router} || member.expires()) return;
-  Member listed = member_in(member);
-  // 0.5.0's tidemeshctl drops the count.
-  if (listed.revoked && old) listed.recoveries = std::max(listed.recoveries, member_in(*old).recoveries);
+  const Member listed = member_in(member);
   const uint32_t giver = giver_id(router, listed.recoveries);
   if (router == context_.id.hardware()) own_giver_ = giver;
   const std::set<uint32_t> before = revoked_;
@@ -293,13 +290,10 @@ void RecordSet::account(const Record& record, int sign) {
     lasting_counts_[record.name.kind] += sign;
     ++lasting_revision_;
   }
-  for (const Form form : {Form::plain, Form::full}) {
-    const uint32_t change = sign * fingerprint(in_form(form, record));
-    Sums& sums = sums_[static_cast<size_t>(form)];
-    sums.slots.resize(kSlots);
-    sums.slots[slot_of(record)] += change;
-    sums.all += change;
-  }
+  const uint32_t change = sign * fingerprint(record);
+  slot_sums_.resize(kSlots);
+  slot_sums_[slot_of(record)] += change;
+  sum_ += change;
 }
 
 std::optional<Record> RecordSet::find(const Name& name) const {

@@ -105,23 +105,15 @@ class RecordSet {
   // Admissions whose records outlast them by over a day.
   size_t long_kept() const { return long_kept_; }
   // Checksums, which are 0 for no records.
-  uint32_t sum(Form form = Form::full) const { return sums_[static_cast<size_t>(form)].all; }
-  uint32_t sum(Form form, size_t slot) const {
-    const std::vector<uint32_t>& slots = sums_[static_cast<size_t>(form)].slots;
-    return slots.empty() ? 0 : slots[slot];
-  }
+  uint32_t sum() const { return sum_; }
+  uint32_t sum(size_t slot) const { return slot_sums_.empty() ? 0 : slot_sums_[slot]; }
 
  private:
-  struct Sums {
-    uint32_t all = 0;
-    std::vector<uint32_t> slots;
-  };
-
   bool beats(const Record& record, const std::optional<Record>& old) const;
   bool take(Record record);
   bool take_span(Record span);
   bool keep(Record record, bool replaces);
-  void on_member(const Record& member, const std::optional<Record>& old);
+  void on_member(const Record& member);
   void undo_revoked();
   void amend_admissions(const std::function<std::optional<Record>(const Record&)>& amended);
   void remove(const Record& record);
@@ -140,7 +132,8 @@ class RecordSet {
   std::set<uint32_t> revoked_;  // givers, at most 256 for each member
   uint32_t own_giver_ = context_.id.hardware();
   std::map<Kind, size_t> lasting_counts_;
-  std::array<Sums, 2> sums_;  // by form
+  uint32_t sum_ = 0;
+  std::vector<uint32_t> slot_sums_;
   uint32_t names_given_ = 0;
   uint32_t highest_version_ = 0;
   uint64_t lasting_revision_ = 0;

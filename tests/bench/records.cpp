@@ -34,7 +34,7 @@ double seconds_taken(const std::function<void()>& work) {
 Buffer measure_one_router(Visitors& visitors) {
   const auto heap = [] { return mallinfo2().arena; };
   Buffer disk;
-  disk.reserve(records::ExpiringFile::largest(records::Form::full));
+  disk.reserve(records::ExpiringFile::kLargest);
   const size_t heap_before = heap();
   LoneSet router(RouterId::first_of(1).value);
   records::ExpiringFile file(router.set, {});

@@ -63,18 +63,6 @@ void run(Bytes input) {
   const records::ExpiringFile loaded(restarted.set, file.whole());
   load_notices_file(restarted.set, notices_file(router.set));
   assert(restarted.all() == router.all() && restarted.set.sum() == router.set.sum());
-
-  test::LoneSet gone_back;
-  const records::Form plain = records::Form::plain;
-  const records::ExpiringFile kept(gone_back.set, records::ExpiringFile(router.set, {}, plain).whole(),
-                                   plain);
-  load_notices_file(gone_back.set, notices_file(router.set));
-  assert(gone_back.set.sum() == router.set.sum(plain));
-
-  Writer any;
-  store::write_header(any);
-  store::write_entry(any, input.first(std::min(input.size(), store::kMaxEntry)));
-  assert(store::read(records::ExpiringFile::plain_union(file.whole(), any.bytes())).damaged_bytes == 0);
 }
 
 }  // namespace

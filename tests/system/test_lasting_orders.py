@@ -1,62 +1,41 @@
-"""Orders through 0.5.0's tidemeshctl, a power cut in a split, and a revocation."""
+"""Orders through an old tool, an old file, a power cut in a split, and a revocation."""
 
-import shutil
 from pathlib import Path
 
 import pytest
 
-from rig import BUILD, Network, Router, holds_for, wait_for
+from rig import Network, Router, holds_for, wait_for
 from rig.updating import begin_another_boot
 from test_changes_of_key import revoke
 from test_stolen_router import (NUISANCE, VICTIM, Operator, bans, district_with_a_wired_lamppost,
                                 steal_and_make_a_border)
-
-OLD_CTL = BUILD / "release-0.5.0/tidemeshctl"
-needs_last_release = pytest.mark.skipif(not OLD_CTL.exists(), reason="tests/last-release has not built it")
+from test_visitors import ask
 
 
 def admitted(router: Router) -> list[str]:
     return [each["phone"] for each in router.ctl("admissions")]
 
 
-@needs_last_release
-def test_repeated_bans_by_the_last_releases_tool_take_bounded_room(net: Network) -> None:
+def test_a_tool_that_knows_no_pardons_is_told_why_it_cannot_sign(net: Network) -> None:
     desk, other = net.line(2)
     operator = Operator(desk)
     operator.start_and_enrol(net, desk, other)
-
-    def size_after_ten_bans() -> int:
-        for number in range(10):
-            desk.run(OLD_CTL, "ban", NUISANCE, str(number), "--operator-key", operator.secret)
-        return (desk.folder / "state/notices").stat().st_size
-
-    assert size_after_ten_bans() == size_after_ten_bans()
-    wait_for("the last note", lambda: [ban["note"] for ban in other.ctl("bans")] == ["9"])
-    desk.run(OLD_CTL, "unban", NUISANCE, "--operator-key", operator.secret)
-    wait_for("the unban", lambda: not bans(other))
+    request = {"command": "ban", "what": NUISANCE, "signer": operator.setting["operator_key"]}
+    with ask(desk, **request) as line:
+        assert b"too old to sign" in line.recv(4096)
 
 
-@needs_last_release
-def test_a_ban_that_was_lifted_across_a_split_stays_lifted_under_the_last_release(net: Network) -> None:
-    west, east = routers = net.line(2)
-    operator = Operator(west)
-    operator.start_and_enrol(net, *routers)
-    operator.signs("ban", NUISANCE)
-    wait_for("the ban", lambda: bans(east) == [NUISANCE])
-    net.links[0].cut()
-    operator.signs("ban", NUISANCE, "again")
-    operator.signs("ban", VICTIM)
-    wait_for("the split", lambda: east.number("routers") == 1)
-    operator.desk = east
-    operator.signs("unban", NUISANCE)
-    net.links[0].mend()
-    wait_for("the merge", lambda: bans(west) == bans(east) == [VICTIM])
-    for router in routers:
-        router.stop()
-        router.program = [shutil.copy(OLD_CTL.with_name("tidemeshd"), router.folder)]
-        router.start()
-        net.settle(*routers)
-        assert bans(router) == [VICTIM]
+def test_the_older_file_of_admissions_is_emptied_once_they_are_saved_anew(net: Network) -> None:
+    router, _ = net.line(2)
+    net.start(router)
+    router.ctl("admit", VICTIM)
+    router.stop()
+    older = (router.folder / "state/admissions").rename(router.folder / "state/expiring")
+    router.start()
+    wait_for("the emptying", lambda: older.stat().st_size == len(b"tidemesh") + 6)
+    router.kill()
+    net.start(router)
+    assert admitted(router) == [VICTIM]
 
 
 def test_with_the_readmes_set_up_a_lamppost_can_neither_ban_nor_become_a_border(net: Network) -> None:

@@ -24,10 +24,10 @@ struct StateFile {
 
 inline constexpr StateFile kIdentityFile{"identity", 1 << 20, StateFile::Format::identity};
 inline constexpr StateFile kLeasesFile{"leases", 64 << 20, StateFile::Format::log};
-inline constexpr StateFile kAdmissionsFile{"admissions", records::ExpiringFile::largest(records::Form::full),
+inline constexpr StateFile kAdmissionsFile{"admissions", records::ExpiringFile::kLargest,
                                            StateFile::Format::log};
-inline constexpr StateFile kExpiringFile{"expiring", records::ExpiringFile::largest(records::Form::plain),
-                                         StateFile::Format::log};
+// 0.5.0 and 0.5.1 kept admissions here.
+inline constexpr StateFile kExpiringFile{"expiring", kAdmissionsFile.largest, kAdmissionsFile.format};
 inline constexpr StateFile kNoticesFile{"notices", records::kLargestNoticesFile, StateFile::Format::notices};
 inline constexpr StateFile kRoutersFile{"routers", 4 << 20, StateFile::Format::routers};
 inline constexpr StateFile kNeighboursFile{"neighbours", kRoutersFile.largest, kRoutersFile.format};

@@ -8,7 +8,7 @@ namespace tidemesh::test {
 namespace {
 
 // What the most admissions take if each is given by two routers in turn, with no time server.
-size_t bytes_when_full(records::Form form, Seconds length) {
+size_t bytes_when_full(Seconds length) {
   LoneSet holder;
   for (const uint32_t id : {0xff'fff0, 0xff'fff1}) {
     LoneSet giver(RouterId::first_of(id).value);
@@ -17,13 +17,11 @@ size_t bytes_when_full(records::Form form, Seconds length) {
     EXPECT_TRUE(admit(giver.set, visitor(1), length));
     holder.hear(giver);
   }
-  return in_form(form, holder.set.find(records::admission_of(visitor(1))).value()).value.size() *
-         records::kMostAdmissions;
+  return holder.set.find(records::admission_of(visitor(1))).value().value.size() * records::kMostAdmissions;
 }
 
 TEST(RoomForAdmissions, EveryPhoneCanBeAdmittedAgainAtAnotherRouter) {
-  EXPECT_LE(bytes_when_full(records::Form::full, 30 * 24h),
-            records::RecordSet::kMost[records::RecordSet::admissions].bytes);
+  EXPECT_LE(bytes_when_full(30 * 24h), records::RecordSet::kMost[records::RecordSet::admissions].bytes);
 }
 
 TEST(RoomForAdmissions, TheFileOfAFullRouterStaysSmallEnoughToBeRead) {
@@ -41,14 +39,8 @@ TEST(RoomForAdmissions, TheFileOfAFullRouterStaysSmallEnoughToBeRead) {
                                   .ends = 1000,
                                   .value = value}));
     if (const auto write = file.next_write()) size = (write->replaces ? 0 : size) + write->bytes.size();
-    ASSERT_LE(size, records::ExpiringFile::largest(records::Form::full));
+    ASSERT_LE(size, records::ExpiringFile::kLargest);
   }
-}
-
-TEST(RoomForAdmissions, TheMostAdmissionsFitARouterOfTheLastRelease) {
-  constexpr size_t kRoomThere = 2560 << 10;  // in 0.5.0
-  for (const Seconds length : {1h, 24h, 30 * 24h})
-    EXPECT_LE(bytes_when_full(records::Form::plain, length), kRoomThere);
 }
 
 }  // namespace

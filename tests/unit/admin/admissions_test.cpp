@@ -298,14 +298,10 @@ TEST_F(ExpiringRecordsOnDisk, ATornWriteCostsOnlyItself) {
 
 TEST_F(ExpiringRecordsOnDisk, ABusyDayCostsAWriteEveryFiveSecondsAndLosesOnlyTheLastFive) {
   constexpr uint32_t kVisitors = 50'000;
-  ExpiringFile plain(router.set, {}, records::Form::plain);
-  size_t worn_by_plain = 0;
   for (uint32_t i = 0; i < 3 * kVisitors; ++i) {
     admit(router.set, visitor(i), 24h);
     run(Duration(24h) / kVisitors);
-    if (const auto write = plain.next_write()) worn_by_plain += write->bytes.size() + kWornBySync;
   }
-  EXPECT_LT(worn_by_plain / 3, 3'000'000U);
   EXPECT_LT(worn / 3, 3'000'000U + size_t{24h / 5s} * kWornBySync);
   EXPECT_LT(disk.size(), 50 * kVisitors);
   EXPECT_GT(left_after_power_cut(3 * kVisitors - 3), 23h);

@@ -212,18 +212,19 @@ TEST(BanRecords, SignedSpansAreJoinedAndKeepTheirSignatures) {
     return records::signed_with(secret,
                                 {.name = {Kind::ban, 7, number}, .version = version, .void_from = number});
   };
+  constexpr uint32_t kNames = 2048;
   constexpr uint32_t kStanding = 100;
   constexpr uint32_t kForged = 200;
   LoneSet desk;
-  for (uint32_t number = 1; number < 2 * records::kSpansLeftApart; ++number) {
+  for (uint32_t number = 1; number < kNames; ++number) {
     if (number != kStanding && number != kForged) desk.set.merge(span(number, number));
   }
   std::vector<Record> known = desk.set.lasting();
   known.emplace_back(span(kForged, 1)).version = 2;
   for (const Record& joined : joined_spans(known, public_key_of(secret)))
     EXPECT_TRUE(desk.set.merge(signed_with(secret, joined)));
-  EXPECT_LT(desk.all().size(), records::kSpansLeftApart + 30);
-  for (uint32_t number = 1; number < 2 * records::kSpansLeftApart; ++number)
+  EXPECT_LT(desk.all().size(), 30U);
+  for (uint32_t number = 1; number < kNames; ++number)
     ASSERT_EQ(desk.set.find({Kind::ban, 7, number}).has_value(), number != kStanding && number != kForged);
 
   LoneSet beyond(3);

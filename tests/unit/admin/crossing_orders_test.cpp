@@ -1,5 +1,5 @@
 // Orders among clocks that were set apart, restarts, power cuts and revocations.
-#include "records/admissions.hpp"
+#include "records/admission_order.hpp"
 #include "records/members.hpp"
 #include "support/lone_set.hpp"
 #include "unit/admin/town.hpp"
@@ -166,8 +166,14 @@ TEST(CrossingOrders, OfABanAndAnUnbanOfTwoErasTheLaterWinsWhicheverClockIsAhead)
   }
 }
 
+// As 0.5.1 wrote it to the older file: only when it ends.
 records::Record plain_form_at(const LoneSet& router) {
-  return in_form(records::Form::plain, router.set.find(records::admission_of(visitor(1))).value());
+  records::Record record = router.set.find(records::admission_of(visitor(1))).value();
+  Writer out;
+  if (const uint32_t early = record.ends - records::AdmissionOrder(record).until; early != 0)
+    out.varint(early);
+  record.value.assign(out.bytes().begin(), out.bytes().end());
+  return record;
 }
 
 TEST(PlainForms, ThoseThatComeBackChangeNothingAndEachOutranksTheLast) {
@@ -195,27 +201,11 @@ TEST(PlainForms, OneGivesWayToItsFullFormAndDoesNotOutlastItsGiversRevocation) {
   beyond.set.hear_clock(thief.set.clock());
   for (LoneSet* router : {&desk, &beyond}) router->set.hear(plain_form_at(thief));
   EXPECT_TRUE(admitted(beyond));
-  EXPECT_EQ(beyond.set.sum(), thief.set.sum(records::Form::plain));
   desk.hear(thief);
   EXPECT_EQ(desk.all(), thief.all());
   desk.set.merge(records::member_record(5, {.revoked = true}, 1));
   meet(desk, beyond);
   EXPECT_FALSE(admitted(beyond));
-}
-
-TEST(PlainForms, TheySetTheClockOfARouterThatHearsNoOther) {
-  LoneSet west(1);
-  LoneSet east(3);
-  west.set.consult_wall_clock(48h, false);
-  admit(west.set, visitor(1), 1h);
-  east.set.hear(plain_form_at(west));
-  for (const auto& [giver, length] : {std::pair(&west, 2h), {&east, 0h}}) {
-    for (LoneSet* side : {&west, &east}) side->run(10s);
-    giver->set.consult_wall_clock(1h, false);
-    admit(giver->set, visitor(1), length);
-  }
-  west.set.hear(plain_form_at(east));
-  EXPECT_FALSE(admitted(west));
 }
 
 TEST(RevokedOrders, AnOrderWithNoStampThatCrossedTheThiefsHolds) {
@@ -331,31 +321,6 @@ TEST(RevokedOrders, TheyAreUndoneByARouterThatHearsOnlyOfTheRecovery) {
   EXPECT_EQ(minutes_left(away, 2), 0);
 }
 
-TEST(RevokedOrders, ARecoveredRoutersAreUndoneByARevocationThatDropsItsCount) {
-  LoneSet desk(uint64_t{1} << 40);
-  LoneSet thief(uint64_t{5} << 40);
-  desk.set.merge(records::member_record(5, {.recoveries = 1}, 2));
-  admit(desk.set, visitor(1), 1h);
-  thief.hear(desk);
-  admit(thief.set, visitor(1), 0s);
-  admit(thief.set, visitor(2), 5h);
-  desk.hear(thief);
-  desk.set.merge(records::member_record(5, {.revoked = true}, 3));
-  admit(thief.set, visitor(3), 5h);
-  desk.hear(thief);
-  EXPECT_EQ(minutes_left(desk, 1), 60);
-  EXPECT_EQ(minutes_left(desk, 2), 0);
-  EXPECT_EQ(minutes_left(desk, 3), 0);
-
-  LoneSet recovered(uint64_t{5} << 40);
-  desk.set.merge(records::member_record(5, {.recoveries = 1}, 4));
-  recovered.hear(desk);
-  admit(recovered.set, visitor(4), 1h);
-  desk.hear(recovered);
-  EXPECT_EQ(minutes_left(desk, 2), 0);
-  EXPECT_EQ(minutes_left(desk, 4), 60);
-}
-
 TEST(RevokedOrders, WhatWasPutBackEndsWhenItsGiverIsRevokedToo) {
   LoneSet desk(uint64_t{1} << 40);
   LoneSet first(uint64_t{3} << 40);
@@ -408,46 +373,6 @@ TEST(SavedOrders, APowerCutThatIsItselfTheSplitLosesNoAdmission) {
   const records::ExpiringFile loaded(restarted.set, disk);
   ASSERT_GT(restarted.set.expiring(), 0U);
   EXPECT_EQ(restarted.set.expiring(), kVisitors);
-}
-
-TEST(SavedOrders, AGiverThatWasOffUndoesNoOrderOfTheLastReleases) {
-  LoneSet giver;
-  giver.set.consult_wall_clock(24h, false);
-  admit(giver.set, visitor(1), 24h);
-  LoneSet restarted;
-  load(restarted, giver);
-  restarted.set.hear_clock(giver.set.clock() + 1min, {.time = 24h + 1min, .era = 1 << 14});
-  restarted.set.hear(as_by_0_5_0(giver, 121s));
-  EXPECT_EQ(minutes_left(restarted), 24 * 60 - 3);
-}
-
-TEST(SavedOrders, TheLastReleasesClockMovesOnlyWhatWasGivenSinceAPowerCut) {
-  LoneSet giver;
-  giver.set.consult_wall_clock(24h, true);
-  admit(giver.set, visitor(1), 3h);
-  LoneSet restarted;
-  load(restarted, giver);
-  restarted.set.consult_wall_clock(26h, true);
-  admit(restarted.set, visitor(2), 1h);
-  LoneSet beside(3);
-  meet(beside, restarted);
-  beside.set.hear_clock(beside.set.clock() + 2h);
-  EXPECT_EQ(minutes_left(beside, 1), 60);
-  EXPECT_EQ(minutes_left(beside, 2), 60);
-}
-
-TEST(SavedOrders, BothFilesAreJoinedForTheLastRelease) {
-  constexpr records::Form kPlain = records::Form::plain;
-  LoneSet portal;
-  for (uint64_t number = 1; number <= 100; ++number) admit(portal.set, visitor(number), 1h);
-  const Buffer earliest = ExpiringFile(portal.set, {}, kPlain).whole();
-  const Buffer earliest_full = ExpiringFile(portal.set, {}).whole();
-  portal.run(5min);
-  admit(portal.set, visitor(1), 0s);
-  admit(portal.set, visitor(101), 1h);
-  const Buffer latest = ExpiringFile(portal.set, {}, kPlain).whole();
-  EXPECT_EQ(ExpiringFile::plain_union(ExpiringFile(portal.set, {}).whole(), earliest), latest);
-  EXPECT_EQ(ExpiringFile::plain_union(earliest_full, latest), latest);
 }
 
 TEST(SavedOrders, WhatARevocationPutsBackHasMovedWithTheClock) {

@@ -11,13 +11,6 @@ namespace {
 
 bool admitted(const LoneSet& router) { return admitted_until(router.set, visitor(1)) > router.context.now; }
 
-records::Record ending_by_0_5_0(const LoneSet& heard_of) {
-  records::Record ending = heard_of.all().at(0);
-  const Buffer early = Writer().varint(++ending.ends).take();
-  ending.value.assign(early.begin(), early.end());
-  return ending;
-}
-
 TEST(OrdersExpectedToFail, AnAdmissionWithNoWallClockOutlastsARestartAndAMerge) {
   LoneSet portal;
   admit(portal.set, visitor(1), 1h);
@@ -25,35 +18,6 @@ TEST(OrdersExpectedToFail, AnAdmissionWithNoWallClockOutlastsARestartAndAMerge) 
   const records::ExpiringFile loaded(restarted.set, records::ExpiringFile(portal.set, {}).whole());
   restarted.set.hear_clock(2h, {.time = 2h});
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(admitted(restarted)), "admitted");
-}
-
-TEST(OrdersExpectedToFail, AnAdmissionOutlastsASecondPowerCutAndAMergeWithTheLastRelease) {
-  LoneSet portal;
-  portal.set.consult_wall_clock(24h, true);
-  admit(portal.set, visitor(1), 1h);
-  LoneSet restarted;
-  const records::ExpiringFile loaded(restarted.set, records::ExpiringFile(portal.set, {}).whole());
-  restarted.set.hear_clock(2h);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(admitted(restarted)), "admitted");
-}
-
-// 0.5.0's tidemeshctl restores only the plain file.
-TEST(OrdersExpectedToFail, TheLastReleasesToolRestoresTheLatestAdmissions) {
-  constexpr size_t kVisitors = 60;
-  LoneSet portal(1);
-  LoneSet router(3);
-  records::ExpiringFile file(router.set, {}, records::Form::plain);
-  Buffer backup;
-  for (size_t second = 0; second < 2 * kVisitors; ++second) {
-    if (second < kVisitors) admit(portal.set, visitor(second), 1h);
-    router.hear(portal);
-    if (const auto write = file.next_write()) carry_out(*write, backup);
-    for (LoneSet* each : {&portal, &router}) each->run(1s);
-  }
-  LoneSet restored;
-  const records::ExpiringFile loaded(restored.set, backup, records::Form::plain);
-  ASSERT_GT(restored.set.expiring(), 0U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restored.set.expiring(), kVisitors), "expiring");
 }
 
 TEST(OrdersExpectedToFail, NoOldDiskRevivesABanWhoseLiftingIsForgotten) {
@@ -83,29 +47,6 @@ TEST(OrdersExpectedToFail, ASignedUnbanAfterABlackoutBeatsAnEarlierBanBeyondTheS
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(banned_phones(east.set).empty()), "banned_phones");
 }
 
-TEST(OrdersExpectedToFail, AnEndingOfTheLastReleasesBeatsAnEarlierAdmissionThatItCrossed) {
-  LoneSet portal;
-  portal.set.consult_wall_clock(24h, true);
-  admit(portal.set, visitor(1), 24h);
-  const records::Record ending = ending_by_0_5_0(portal);
-  portal.run(10s);
-  admit(portal.set, visitor(1), 24h);
-  portal.run(10s);
-  portal.set.hear(ending);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(admitted(portal)), "admitted");
-}
-
-// The ending outranks it by a second, and the jump of the clock moves it by more.
-TEST(OrdersExpectedToFail, AnEndingOfTheLastReleasesBeatsAnAdmissionThatMovesWithTheClock) {
-  LoneSet portal;
-  portal.set.consult_wall_clock(24h, true);
-  admit(portal.set, visitor(1), 1h);
-  const records::Record ending = ending_by_0_5_0(portal);
-  portal.set.hear_clock(portal.set.clock() + 1min, portal.set.stamp());
-  portal.set.hear(ending);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(admitted(portal)), "admitted");
-}
-
 TEST(OrdersExpectedToFail, WhatAThiefAdmittedUnderAnotherIdEndsWithItsRevocation) {
   LoneSet desk;
   LoneSet thief(RouterId::first_of(6).value);
@@ -113,17 +54,6 @@ TEST(OrdersExpectedToFail, WhatAThiefAdmittedUnderAnotherIdEndsWithItsRevocation
   desk.hear(thief);
   desk.set.merge(records::member_record(5, {.revoked = true}, 1));
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(admitted(desk)), "admitted");
-}
-
-// 0.5.0's tidemeshctl drops the count of recoveries, so the next recovery has the thief's.
-TEST(OrdersExpectedToFail, ARouterThatMissedARevocationByTheLastReleaseUndoesTheThiefsOrders) {
-  LoneSet away;
-  LoneSet thief(RouterId::first_of(5).value);
-  thief.set.merge(records::member_record(5, {.recoveries = 1}, 1));
-  admit(thief.set, visitor(1), 1h);
-  away.hear(thief);
-  away.set.merge(records::member_record(5, {.key = {1}, .recoveries = 1}, 3));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(admitted(away)), "admitted");
 }
 
 TEST(OrdersExpectedToFail, AnAdmissionOutlastsTheOrdersOfTwoThieves) {
