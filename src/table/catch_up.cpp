@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/chore.hpp"
+
 namespace tidemesh::table {
 namespace {
 
@@ -13,6 +15,7 @@ static_assert(4 + kMaxRequestLogs * Pull::Item::kMaxSize <= mesh::kMaxPayload);
 // The asker can only guess at sizes. It asks again for the rest, unless it has found a greater need.
 constexpr size_t kMaxAnswerMessages = 6;
 constexpr size_t kMaxWaitingAnswers = 64;
+constexpr Duration kComparisonInterval = 2s;
 
 // While live news fills a link, the answers come only now and then.
 constexpr Duration kServingGap = 170ms;
@@ -96,8 +99,29 @@ void CatchUp::compare(NeighbourId neighbour, Anchor origin) {
   if (flood_.heard(neighbour, log) >= table_.mark(log)) to_compare_[neighbour].insert(origin);
 }
 
+// Its locations then forward nothing, so any neighbour may give them.
+bool CatchUp::is_absent(Anchor origin) const {
+  return origin != kSelf && !flood_.next_hop(origin) && table_.mark({origin, kLocations}) > 0;
+}
+
+// A merge that breaks off leaves marks that cover skipped locations, whose successors never came. No later
+// pull asks for those, and their router cannot repeat them while it is away.
+void CatchUp::compare_absent() {
+  const auto& neighbours = flood_.neighbours();
+  if (behind_ > 0 || neighbours.empty()) return;
+  std::vector<Anchor> absent;
+  for (const RouterId id : mesh_.known()) {
+    const Anchor origin = mesh_.find(id).value();
+    if (is_absent(origin)) absent.push_back(origin);
+  }
+  const size_t first = ++comparisons_ / neighbours.size() * kMaxRequestLogs;
+  for (size_t count = 0; count < std::min(absent.size(), kMaxRequestLogs); ++count)
+    compare(neighbours[comparisons_ % neighbours.size()], absent[(first + count) % absent.size()]);
+}
+
 Time CatchUp::poll_comparing() {
-  Time next = kNever;
+  if (take_chore(context_.now, next_comparison_, kComparisonInterval)) compare_absent();
+  Time next = next_comparison_;
   for (auto& [neighbour, origins] : to_compare_) {
     while (!origins.empty() && mesh_.bulk_ready_at(neighbour) <= context_.now) {
       Compare compare;
@@ -117,10 +141,18 @@ Time CatchUp::poll_comparing() {
 void CatchUp::on_message(NeighbourId neighbour, const Compare& compare) {
   if (compare.items.size() > kMaxRequestLogs) return context_.count("malformed_messages");
   Agreed agreed;
+  Pull again;
   for (const auto& [origin, sum] : compare.items) {
-    if (matches(origin, sum)) agreed.items.push_back({origin, sum.to});
+    if (matches(origin, sum)) {
+      agreed.items.push_back({origin, sum.to});
+    } else if (const auto theirs = is_absent(origin) ? mesh_.theirs(neighbour, origin) : std::nullopt) {
+      again.items.push_back({*theirs, kLocations});
+    }
   }
   send_agreed(neighbour, agreed);
+  if (again.items.empty() || behind_ > 0) return;
+  again.number = next_number_++;
+  mesh_.send_bulk(neighbour, encode(again));
 }
 
 void CatchUp::on_message(NeighbourId neighbour, const Agreed& agreed) {
@@ -210,6 +242,10 @@ void CatchUp::take(NeighbourId neighbour, const Pulled& pulled) {
     records = records * kFading + run_.records.size();
     marks = std::max(marks * kFading + (run_.to - run_.from), 1.0);
     context_.count("records_pulled", run_.records.size());
+    if (run_.lane == kLocations && is_absent(*origin) && table_.fill_in(*origin, run_)) {
+      context_.count("logs_filled_in");
+      for (const NeighbourId other : flood_.neighbours()) compare(other, *origin);
+    }
     flood_.take_pulled(neighbour, *origin, run_);
   }
 

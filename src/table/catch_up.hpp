@@ -82,6 +82,8 @@ class CatchUp {
   void serve(NeighbourId neighbour, Serving& serving);
   void take(NeighbourId neighbour, const Pulled& pulled);
   void take_oldest();
+  bool is_absent(Anchor origin) const;
+  void compare_absent();
   Time poll_asking();
   Time poll_serving();
   Time poll_comparing();
@@ -105,6 +107,8 @@ class CatchUp {
   uint8_t next_number_ = 0;
   std::map<NeighbourId, Serving> serving_;
   std::map<NeighbourId, std::set<Anchor>> to_compare_;
+  Time next_comparison_ = context_.now;  // of absent routers' locations
+  size_t comparisons_ = 0;
   Run run_;
 };
 

@@ -325,6 +325,26 @@ void Table::append(Anchor origin, const Run& run) {
   log_of(log).advance(run.to);
 }
 
+bool Table::fill_in(Anchor origin, const Run& run) {
+  const LogId log{origin, kLocations};
+  bool filled = false;
+  for (const Run::Record& record : run.records) {
+    const Move move{record.address, record.version, origin, record.seq, record.phone};
+    const Location current = location(move.address);
+    if (move.seq > mark(log) || move.is(current) || !beats(move, current) ||
+        abandoned(move.address, {.version = move.version}))
+      continue;
+    Log::Entries earlier = entries_after(log, 0);
+    const Log::Entries later = entries_after(log, move.seq);
+    earlier.erase(std::ranges::lower_bound(earlier, move.seq, {}, &Log::Entry::seq), earlier.end());
+    log_of(log).replace(earlier, later.size() + 1);
+    append(move);
+    for (const Log::Entry& entry : later) log_of(log).add(entry);
+    filled = true;
+  }
+  return filled;
+}
+
 void Table::publish(const Claim& record) {
   // A renewal takes the place of its grant, so it can wait only if everyone has the claim. Some router
   // is nearly always dead, and that looks like a split, so old claims are taken to be known.

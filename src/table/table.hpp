@@ -61,6 +61,8 @@ class Table {
   void append(Anchor origin, const Run& run);
   // It must come after mark().
   void append(const Move& move);
+  // Takes the locations of a run that mark() already covers, but that were skipped. False if it had none.
+  bool fill_in(Anchor origin, const Run& run);
   // Takes a claim ahead of its log, whose copy will replace it. False if nothing has changed.
   bool take_early(Claim record);
   // Fills `run` with at most `limit` of the records after `from`.

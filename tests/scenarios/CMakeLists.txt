@@ -31,6 +31,11 @@ add_test(NAME scenario.lone-router-meets-a-split-district-on-other-seeds
          COMMAND sh -c [[seq 300 | xargs -n 1 "$0" run "$1" --engine sim --threads 1 --quiet --seed]]
                  $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/lone-router-meets-a-split-district.sim.jsonl)
 
+# Its merge breaks off in the middle of a log on one seed in five.
+add_test(NAME scenario.brief-merge-leaves-no-lease-without-its-location-on-other-seeds
+         COMMAND sh -c [[seq 30 | xargs -n 1 "$0" run "$1" --engine sim --threads 1 --quiet --seed]]
+                 $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/brief-merge-leaves-no-lease-without-its-location.sim.jsonl)
+
 add_test(NAME scenario.merge-among-slow-routers
          COMMAND sh -c [[python3 "$1" >merge.jsonl && "$0" run merge.jsonl --engine sim --threads 1 --quiet --seed 2]]
                  $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/slow_merge.py)
