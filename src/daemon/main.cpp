@@ -66,12 +66,11 @@ void become_chosen_program(const shell::Hold& hold, const std::optional<shell::S
     if (const std::string copy = hold.choose_program(); !copy.empty())
       os::check(execv(copy.c_str(), argv), "cannot run " + copy);
   };
-  // A held copy counts its own starts, since one of 0.5.0 would never say that they were sound.
+  // A held copy counts its own starts, since it may be of another release.
   if (hold.held()) become_holds_copy();
   if (slots) {
     const std::string program = slots->program_for_start(hold);
     hand_over(program, slots->on_trial(), argv);
-    slots->complete_note();
   }
   if (hold.on_trial()) become_holds_copy();
 }
@@ -116,9 +115,7 @@ int run_daemon(const shell::Hold& hold, const std::optional<shell::Slots>& slots
     const bool refused = dynamic_cast<const shell::ConfigError*>(&error) != nullptr;
     const std::optional<shell::Trial> trial = trial_in(hold, slots);
     if (trial && trial->fail(error.what(), never_started || refused)) return kStartAgain;
-    if (!slots || slots->latest() == admin::Serial{}) throw;
-    // The way back takes more starts, and the unit of 0.5.0 gives none after status 2.
-    throw std::runtime_error(error.what());
+    throw;
   }
 }
 
@@ -127,8 +124,7 @@ int run(Action action, const std::string& path, const std::string& label, char**
   std::optional<shell::Slots> slots;
   if (const std::optional<shell::Config> places = shell::places_in(path))
     slots.emplace(places->state_dir, path);
-  // An update may have brought a release that lacks --reload.
-  if (slots && action != serve && action != reload) hand_over(slots->program_for_command(), false, argv);
+  if (slots && action != serve) hand_over(slots->program_for_command(), false, argv);
   switch (action) {
     case serve:
       // A second daemon that is started by mistake must not count as the first one's crash.

@@ -184,7 +184,7 @@ void stage_change(const Hold& hold, const std::string& label) {
   service && service->process != 0 ? refuse_beyond_rights(*service, fresh, path, is_ours)
                                    : refuse_unusable_ports(fresh, is_ours);
   os::with_room(fresh.state_dir, [&] {
-    hold.stage(fresh.state_dir, {label, admin::terms_of(fresh.settings)}, text, fresh.settings.keys);
+    hold.stage(fresh.state_dir, {label, admin::terms_of(fresh.settings)}, text);
   });
 }
 

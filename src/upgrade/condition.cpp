@@ -1,8 +1,6 @@
 #include "upgrade/condition.hpp"
 
 #include "linux/io/faults.hpp"
-#include "linux/kernel/filters.hpp"
-#include "linux/kernel/routes.hpp"
 
 namespace tidemesh::shell {
 namespace {
@@ -68,21 +66,6 @@ std::vector<std::string> Condition::losses_since(const Condition& before) const 
     if (std::ranges::count(services, service) == 0) losses.push_back(no_longer(service));
   }
   return losses;
-}
-
-std::vector<std::string> services_left_in_kernel() {
-  os::Netlink netlink;
-  std::vector<os::Neighbour> neighbours = os::read_neighbours(netlink);
-  std::erase_if(neighbours, [](const os::Neighbour& each) { return !each.address.link_local(); });
-  std::vector<std::string> services{kSetsUp};
-  for (const os::Link& link : os::read_links(netlink)) {
-    if (!link.up || link.name == os::kHubName) continue;
-    // With no MAC addresses a neighbour leaves no entry, so every guarded tunnel counts.
-    if (link.mac ? std::ranges::count(neighbours, link.index, &os::Neighbour::link) > 0
-                 : os::Filters::is_first(netlink, link.index))
-      services.push_back(meshes_by(link.name));
-  }
-  return services;
 }
 
 ColdStart::Losses losses_after_boot(const Json& status, const Condition& before) {

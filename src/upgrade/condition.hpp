@@ -18,9 +18,6 @@ struct Condition {
   std::vector<std::string> losses_since(const Condition& before) const;
 };
 
-// 0.5.0 notes no services. But the kernel has its neighbours' addresses until the next daemon takes over.
-std::vector<std::string> services_left_in_kernel();
-
 // A lost carrier, uplink or hostapd is left out, since it says nothing of the update.
 ColdStart::Losses losses_after_boot(const Json& status, const Condition& before);
 

@@ -1,7 +1,6 @@
 #include "upgrade/hold.hpp"
 
 #include <fmt/ranges.h>
-#include <sys/stat.h>
 
 #include <filesystem>
 #include <thread>
@@ -115,8 +114,8 @@ void Hold::begin(const std::string& state_dir, const std::string& program) const
   os::sync_folder(os::folder_of(folder_));
 }
 
-void Hold::stage(const std::string& state_dir, const admin::Staged& change, const std::string& settings,
-                 const std::vector<Key>& keys) const {
+void Hold::stage(const std::string& state_dir, const admin::Staged& change,
+                 const std::string& settings) const {
   std::vector<std::string> spent = spent_labels(state_dir);
   if (std::ranges::count(spent, change.label) != 0)
     throw std::invalid_argument(
@@ -136,7 +135,6 @@ void Hold::stage(const std::string& state_dir, const admin::Staged& change, cons
     save_text(staged_settings(), settings);
     save_text(folder_ + kSpent, fmt::format("{}", fmt::join(kept, "\n")));
     Starts(folder_ + kStarts).reserve();
-    announce_to_last_release(change, keys);
     save_text(folder_ + kChange, change.label + '\n' + change.terms);
   } catch (const std::exception&) {
     erase_staged();
@@ -144,25 +142,8 @@ void Hold::stage(const std::string& state_dir, const admin::Staged& change, cons
   }
 }
 
-// A held daemon of 0.4.0 reads these instead, and is ready only while the installed files stay as they are.
-void Hold::announce_to_last_release(const admin::Staged& change, const std::vector<Key>& keys) const {
-  const auto version_of = [](const std::string& path) {
-    struct stat status {};
-    stat(path.c_str(), &status);
-    return fmt::format("{} {}.{}", status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
-  };
-  const std::string staged = fmt::format("{}\n{}\n{}\n{}", change.label, os::real_path(self_),
-                                         version_of(self_), version_of(installed_));
-  Writer next;
-  for (const Key& key : keys) next.put(key);
-  os::save_durably(folder_ + "/next-keys", next.bytes());
-  save_text(folder_ + "/checked", fmt::format("{}\n{}\n", staged, change.terms));
-  save_text(folder_ + "/staged", staged);
-}
-
 void Hold::erase_staged() const {
-  for (const char* name : {kChange, "/staged", "/checked", "/next-keys", kNext, kSpent, kStarts})
-    fs::remove_all(folder_ + name);
+  for (const char* name : {kChange, kNext, kSpent, kStarts}) fs::remove_all(folder_ + name);
   os::sync_folder(folder_);
 }
 
@@ -237,7 +218,7 @@ std::string Hold::choose_program() const {
 Trial Hold::trial(std::function<void()> clean_up) const {
   const auto go_back = [this, clean_up = std::move(clean_up)](const std::string& why) {
     clean_up();
-    for (const char* name : {kChange, "/staged"}) fs::remove(folder_ + name);
+    fs::remove(folder_ + kChange);
     move_durably(folder_ + kSetAside, folder_ + kHeld);
     erase_staged();
     os::log("{}, so this router goes back to its held copy", why);

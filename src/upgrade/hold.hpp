@@ -40,8 +40,7 @@ class Hold {
   // Copies the program, and the settings that are in use. These two throw std::invalid_argument to refuse.
   void begin(const std::string& state_dir, const std::string& program) const;
   // Copies this program, and the text of the settings that it has checked.
-  void stage(const std::string& state_dir, const admin::Staged& change, const std::string& settings,
-             const std::vector<Key>& keys) const;
+  void stage(const std::string& state_dir, const admin::Staged& change, const std::string& settings) const;
   // Nothing if the hold could not be ended.
   admin::Staged staged() const;
   // Begins the trial. False, with the reason logged, if the hold stands.
@@ -64,7 +63,6 @@ class Hold {
   bool disk_missing() const;
   void erase_staged() const;
   void sync_installed() const;
-  void announce_to_last_release(const admin::Staged& change, const std::vector<Key>& keys) const;
 
   const std::string installed_;
   const std::string self_;

@@ -7,10 +7,8 @@
 #include <cstring>
 #include <filesystem>
 
-#include "commands/signed_orders.hpp"
 #include "core/sealed.hpp"
 #include "linux/io/process.hpp"
-#include "upgrade/condition.hpp"
 
 namespace tidemesh::shell {
 namespace {
@@ -28,7 +26,6 @@ constexpr const char* kSettings = "/settings.toml";
 constexpr const char* kNote = "/note";
 constexpr const char* kReplaces = "/replaces";
 constexpr const char* kStarted = "/started";
-// Its program knows of kChoice, and says when its start was sound. That of 0.5.0 does neither.
 constexpr const char* kPassed = "/passed";
 constexpr const char* kPassedCold = "/passed-cold";
 constexpr const char* kSettingsOnly = "/settings-only";
@@ -38,7 +35,6 @@ constexpr const char* kWhy = "/why";
 constexpr size_t kMostBoots = 4;
 constexpr const char* kKeepsFailing = "it passed its trial, but now fails to start";
 constexpr const char* kWorksBadly = "it passed its trial, but works badly after a boot";
-constexpr const char* kUncopied = "if its disk is mounted late, this router will lack the update's settings";
 // The copy of the settings counts as earlier than any update, so that a router with a new disk fetches its
 // own.
 constexpr admin::Serial kSerialOfCopy = 1ms;
@@ -123,9 +119,6 @@ std::string Slots::last_passed() const {
 }
 
 std::string Slots::later_copy() const {
-  if (copy_.empty()) return {};
-  if (note_in(copy_ + kTrial).serial > std::max(latest(), note_in(folder_ + kFailed).serial))
-    return copy_ + kTrial;
   // An update that was installed beneath a late disk's mount point has been hidden since.
   return is_older(on_trial() ? in_use() : last_passed(), copy_) ? copy_ : "";
 }
@@ -150,9 +143,7 @@ Slots::Overrides Slots::settings() const {
   };
   const std::string slot = in_use();
   const std::string later = later_copy();
-  const bool untried = later == copy_ + kTrial;
-  const bool first_choice = on_trial() || slot == last_passed();
-  if (first_choice && !untried) return {file_in(later.empty() ? slot : later)};
+  if (on_trial() || slot == last_passed()) return {file_in(later.empty() ? slot : later)};
   return {file_in(slot), file_in(later.empty() ? last_passed() : later)};
 }
 
@@ -190,52 +181,46 @@ Slots::Contents Slots::contents() const {
   return contents;
 }
 
-// The installed program of 0.5.0 hands over without leaving a choice, so an update's program may have to make
-// one.
-std::string Slots::own_slot() const {
-  for (const char* slot : {kTrial, kCurrent, kPrevious}) {
-    if (std::error_code absent; fs::equivalent(Hold::kSelf, folder_ + slot + kProgram, absent))
-      return folder_ + slot;
-  }
-  return {};
+bool Slots::is_updates_program() const {
+  return std::ranges::any_of(std::array{kTrial, kCurrent, kPrevious}, [&](const char* slot) {
+    std::error_code absent;
+    return fs::equivalent(Hold::kSelf, folder_ + slot + kProgram, absent);
+  });
 }
 
 bool Slots::is_held_copy() const {
   return os::real_path(Hold::kSelf).starts_with(os::real_path(state_dir_) + "/held/");
 }
 
+// An update's program and a hold's copy are the last in the line.
 std::string Slots::program_in(const std::string& slot) const {
-  const std::string own = own_slot();
-  if (slot.empty() || slot == own || !is_there(slot + kProgram)) return {};
-  // A hold's copy is the last in the line.
-  if (own.empty() && is_held_copy()) return {};
+  if (slot.empty() || !is_there(slot + kProgram) || is_updates_program() || is_held_copy()) return {};
   // A package that was installed by hand since then wins.
-  const std::string installed = own.empty() ? checksum_of_self() : os::read_text_if_there(own + kReplaces);
-  return os::read_text_if_there(slot + kReplaces) == installed ? slot + kProgram : "";
+  return os::read_text_if_there(slot + kReplaces) == checksum_of_self() ? slot + kProgram : "";
 }
 
-std::string Slots::program_for_command() const { return own_slot().empty() ? program_in(in_use()) : ""; }
+std::string Slots::program_for_command() const { return program_in(in_use()); }
 
 void Slots::retire_superseded() const {
   for (const char* slot : {kCurrent, kPrevious}) {
     const std::string replaces = folder_ + slot + kReplaces;
     const std::string replaced = os::read_text_if_there(replaces);
-    if (!replaced.empty() && own_slot().empty() && !is_held_copy() && replaced != checksum_of_self())
+    if (!replaced.empty() && !is_updates_program() && !is_held_copy() && replaced != checksum_of_self())
       unlink(replaces.c_str());
   }
 }
 
 std::string Slots::program_for_start(const Hold& hold) const {
   if (choice_in(state_dir_)) return {};
+  // What started it has chosen nothing, and would count no failed start.
+  if (is_updates_program())
+    throw std::runtime_error("an update needs the package of 0.5.1 or later to be installed");
   copy_settings();
   const std::string slot = hold.on_trial()                 ? last_passed()
                            : !hold.held() && start_trial() ? folder_ + kTrial
                                                            : start_passed_update();
-  if (slot == folder_ + kTrial) copy_trial_of_last_release();
   setenv(kChoice, fmt::format("{} {} {}", note_in(slot).serial / 1ms, latest() / 1ms, state_dir_).c_str(), 1);
-  // A program that knows of no choice would take the settings that were passed over.
-  const bool usual = slot == folder_ + (is_there(folder_ + kTrial + kStarted) ? kTrial : kCurrent);
-  return usual || is_there(slot + kPassed) ? program_in(slot) : "";
+  return program_in(slot);
 }
 
 Trial Slots::trial() const {
@@ -251,7 +236,6 @@ bool Slots::start_trial() const try {
     bring_back_previous();
     return false;
   }
-  if (!own_slot().empty()) return Starts(slot + kStarted).in_this_boot() > 0 && can_write(slot + kStarted);
   const std::string installed = checksum_of_self();
   if (!is_there(slot + kReplaces)) os::save_durably(slot + kReplaces, os::bytes_of(installed));
   // A package that was installed since would pass the trial in the update's name, so that begins afresh.
@@ -294,7 +278,6 @@ std::string Slots::start_passed_update() const {
   for (const char* slot : {kCurrent, kPrevious}) {
     if (is_there(folder_ + slot)) line.push_back(folder_ + slot);
   }
-  if (!line.empty() && !is_there(line.front() + kPassed)) return line.front();
   if (line.empty()) line.push_back(last_passed());
   if (line.front().empty()) return {};
   line.emplace_back();
@@ -321,7 +304,7 @@ void Slots::note_sound_start() const {
 // A new router may come with a later release than the district's last bundle. It takes only the settings.
 bool Slots::installed_since(admin::Serial signed_at, const std::string& version) const {
   struct stat self {};
-  return own_slot().empty() && strverscmp("tidemeshd " TIDEMESH_VERSION, version.c_str()) > 0 &&
+  return !is_updates_program() && strverscmp("tidemeshd " TIDEMESH_VERSION, version.c_str()) > 0 &&
          stat(Hold::kSelf, &self) == 0 && Seconds(self.st_ctime) >= std::chrono::floor<Seconds>(signed_at);
 }
 
@@ -362,14 +345,6 @@ void Slots::begin_trial(const Note& note) const {
   os::sync_folder(folder_);
 }
 
-void Slots::complete_note() const {
-  Note note = note_in(folder_ + kTrial);
-  if (!on_trial() || !note.services.empty()) return;
-  note.services = services_left_in_kernel();
-  note.ailments.emplace_back(kLacksSentKey);  // which 0.5.0 does not look for
-  save_fields(folder_ + kTrial + kNote, note);
-}
-
 // After the first step, a kill or a power cut only makes the trial begin again.
 void Slots::pass_trial() const {
   note_verdict();
@@ -404,21 +379,8 @@ void Slots::copy_settings() const try {
   if (is_there(current) && !is_older(current, copy_) &&
       (behind || settings_in(current) != os::read_text_if_there(copy_ + kSettings)))
     copy_slot(current, copy_);
-  if (is_there(copy_ + kTrial) && later_copy() != copy_ + kTrial) fs::remove_all(copy_ + kTrial);
 } catch (const std::system_error& error) {
-  os::log("{}; {}", error.what(), kUncopied);
-}
-
-// 0.5.0 renews no copy when it passes a trial, so its settings are copied beforehand. They are untried, so
-// they never set the machine up, and the next start that has the disk removes them.
-void Slots::copy_trial_of_last_release() const try {
-  const std::string slot = folder_ + kTrial;
-  const std::string program = program_in(slot);
-  if (!copy_.empty() && !program.empty() && !is_older(slot, copy_) &&
-      os::run({program, "--version"}, Hold::kLongestCheck).complaint == "tidemeshd 0.5.0")
-    copy_slot(slot, copy_ + kTrial);
-} catch (const std::system_error& error) {
-  os::log("{}; {}", error.what(), kUncopied);
+  os::log("{}; if its disk is mounted late, this router will lack the update's settings", error.what());
 }
 
 void Slots::go_back(const std::string& why) const {

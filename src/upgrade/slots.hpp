@@ -87,8 +87,6 @@ class Slots {
   bool has_trial() const;
   bool on_trial() const;  // this process
   Trial trial() const;
-  // For a trial that 0.5.0 began, before its daemon starts.
-  void complete_note() const;
   void pass_trial() const;
   // What the router had when its update passed, by which that is judged after a boot.
   void note_services(const std::vector<std::string>& services) const;
@@ -103,7 +101,7 @@ class Slots {
   // A copy of settings that are later than any on the disk, if there is one.
   std::string later_copy() const;
   Note note_in(const std::string& slot) const;
-  std::string own_slot() const;
+  bool is_updates_program() const;
   bool is_held_copy() const;
   std::string program_in(const std::string& slot) const;
   std::string run_file(const std::string& name) const;
@@ -112,7 +110,6 @@ class Slots {
   std::optional<ColdStart> cold_start() const;
   bool installed_since(admin::Serial signed_at, const std::string& version) const;
   void copy_settings() const;
-  void copy_trial_of_last_release() const;
   bool start_trial() const;
   std::string start_passed_update() const;
   void bring_back_previous() const;

@@ -59,9 +59,9 @@ def is_started_again(status: int) -> bool:
 
 
 def supervised(routers: list[Router],
-               rule: Callable[[int], bool] = lambda status: status not in [0, 2]
+               rule: Callable[[int], bool] = lambda status: status != 0
                ) -> contextlib.AbstractContextManager[None]:
-    """The default is the rule of 0.5.0's unit, which a router keeps until the package is installed anew."""
+    """By default, one that a test has stopped stays down."""
     def restart_those_that_ended() -> None:
         for router in routers:
             if not router.daemon.running() and rule(router.daemon.wait()):

@@ -14,7 +14,7 @@ class HoldTest : public FolderTest {
     install("old");
     hold_.begin(state_, program_);
     install("new");
-    hold_.stage(state_, change_, "new", {});
+    hold_.stage(state_, change_, "new");
   }
 
   void install(const std::string& release) const {
@@ -122,7 +122,7 @@ TEST_F(HoldTest, ADiskThatIsLaterThanTheWaitDoesNotEndTheHold) {
 TEST_F(HoldTest, ASpentLabelIsRefused) {
   ASSERT_TRUE(hold_.switch_over(state_));
   hold_.begin(state_, program_);
-  EXPECT_THROW(hold_.stage(state_, change_, "newer", {}), std::invalid_argument);
+  EXPECT_THROW(hold_.stage(state_, change_, "newer"), std::invalid_argument);
   EXPECT_EQ(std::distance(fs::directory_iterator(state_ + "/held"), {}), 1);
 }
 
