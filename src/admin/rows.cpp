@@ -8,7 +8,6 @@ Buffer encode_row(const Row& row) {
   Writer out;
   out.number(row.hardware, 3).u32(row.seconds);
   wire::put(out, row);
-  row.health ? wire::put(out, row.health->faults) : wire::put(out, row.guessed);
   return out.take();
 }
 
@@ -18,7 +17,6 @@ std::optional<Row> decode_row(Bytes bytes) {
   row.hardware = in.number(3);
   row.seconds = in.u32();
   wire::get_to_end(in, row);
-  if (!in.empty()) row.health ? wire::get(in, row.health->faults) : wire::get(in, row.guessed);
   return in.ok() ? std::optional(std::move(row)) : std::nullopt;
 }
 

@@ -40,11 +40,11 @@ struct Health {
   std::optional<Load> load;
   std::optional<UpdateState> update;
   std::optional<std::string> public_key;  // empty once it is enrolled
-  std::optional<uint32_t> faults;         // as many as its `status` lists
-  // These lie in the middle of a row, so any that is new since 0.5.0 goes at the row's end instead.
+  uint32_t faults = 0;                    // as many as its `status` lists
+  // These lie in the middle of a row, so a later release adds its own at the row's end instead.
   auto fields() {
     return std::tie(version, keys, staged, ready, disk_failing, uplink, phones, exit, load, update,
-                    public_key);
+                    public_key, faults);
   }
 };
 
@@ -71,7 +71,7 @@ struct Row {
   uint32_t seconds = 0;          // since it started, or was lost
   std::vector<Link> links;
   bool guessed = false;  // the neighbour did not see the loss, and gives its own start
-  auto fields() { return std::tie(position, health, name, links); }  // after the two numbers
+  auto fields() { return std::tie(position, guessed, health, name, links); }  // after the two numbers
 };
 
 Buffer encode_row(const Row& row);

@@ -50,7 +50,6 @@ void Link::on_identity(Time now, Time arrived, const Identity& identity, bool co
   if (!overtaken_) {
     their_stamp_ = identity.stamp;
     stamp_arrived_ = arrived;
-    features_ = identity.features;
     liveness_.on_hello_interval(std::max<Duration>(identity.hello, kHelloInterval));
   }
   if (same) return;

@@ -66,7 +66,6 @@ class Link {
 
   Kind kind() const { return kind_; }
   RouterId id() const { return id_; }
-  uint32_t features() const { return features_; }
   bool open() const { return open_; }
   bool up() const { return open_ && state_ != Liveness::State::down; }
   bool suspect() const { return open_ && state_ == Liveness::State::suspect; }
@@ -97,7 +96,6 @@ class Link {
   Duration hold_;
   Kind kind_ = Kind::stock;
   RouterId id_;
-  uint32_t features_ = 0;
   bool open_ = false;
   Time heard_;
   Time ihu_due_;

@@ -68,8 +68,7 @@ Neighbours::Neighbours(Context& context, Observer& observer, const Key& entropy)
     : context_(context),
       observer_(observer),
       nonces_(entropy),
-      identity_{
-          .id = context.id, .tag = tag_of(context.settings), .version = kWireVersion, .features = kFeatures},
+      identity_{.id = context.id, .tag = tag_of(context.settings), .version = kWireVersion},
       last_run_(context.now) {}
 
 void Neighbours::on_settings_changed() { review_interfaces(); }
@@ -686,8 +685,7 @@ std::vector<NeighbourView> Neighbours::views() const {
   for (const Neighbour& neighbour : table_) {
     const Link& link = neighbour.link;
     views.push_back({neighbour.at, neighbour.up(), link.kind() != Link::Kind::stock, link.rxcost(now),
-                     link.txcost(), neighbour.cost, now - link.heard(), note_for(neighbour, now),
-                     link.features()});
+                     link.txcost(), neighbour.cost, now - link.heard(), note_for(neighbour, now)});
   }
   for (const Stranger& stranger : strangers_) {
     const auto known = std::ranges::find(views, stranger.at, &NeighbourView::at);

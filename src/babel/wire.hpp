@@ -23,9 +23,7 @@ inline constexpr size_t kHeaderSize = 4;
 
 // Of tidemesh's own TLVs and of the messages in them. New fields and messages need no new version, since a
 // router skips those that it does not know.
-inline constexpr uint8_t kWireVersion = 5;
-// A bit for each later addition that a neighbour must understand before it is used on their link.
-inline constexpr uint32_t kFeatures = 0;
+inline constexpr uint8_t kWireVersion = 6;
 
 using Centiseconds = std::chrono::duration<uint16_t, std::centi>;
 inline constexpr Centiseconds kNoRefresh{0xffff};
@@ -93,7 +91,6 @@ struct Identity {
   uint8_t version = 0;   // of the wire format
   uint16_t stamp = 0;    // milliseconds
   Centiseconds hello{};  // the true interval; Hellos give a longer one, for stock routers
-  uint32_t features = 0;
 };
 
 // Opens a session between two tidemesh routers, and later checks that it still works.

@@ -160,7 +160,6 @@ class Parser {
       identity.stamp = in.u16();
       identity.hello = Centiseconds(in.u8());
     }
-    if (!in.empty()) identity.features = in.varint();
     tlvs_.emplace_back(identity);
   }
 

@@ -104,7 +104,6 @@ void write(Writer& out, const Identity& identity) {
       .u8(identity.version)
       .u16(identity.stamp)
       .u8(identity.hello.count());
-  if (identity.features != 0) tlv->varint(identity.features);
 }
 
 void write(Writer& out, const Probe& probe) {

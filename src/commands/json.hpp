@@ -59,7 +59,6 @@ void list(NeighbourView& neighbour, auto&& field) {
   field("cost", neighbour.cost);
   field("silent_s", neighbour.silent);
   field("note", neighbour.note);
-  field("features", neighbour.features);
 }
 
 void list(RouteView& route, auto&& field) {

@@ -272,7 +272,7 @@ Json router_line(const Roster::Entry& entry, const Roster::List& list,
   line["ready"] = health.ready;
   line["phones"] = health.phones;
   line["disk"] = health.disk_failing ? "failing" : "ok";
-  if (health.faults) line["faults"] = *health.faults;
+  line["faults"] = health.faults;
   line["uplink"] = uplink_word(health.uplink);
   line["carries"] = load_line(health.load);
   if (health.update) line["update"] = update_line(*health.update);

@@ -37,7 +37,6 @@ struct NeighbourView {
   uint16_t cost = 0;
   Duration silent{};
   std::string_view note;  // why it is not used, such as "different key"
-  uint32_t features = 0;  // as babel::kFeatures
 };
 
 // A route to a prefix, or to a router if there is no prefix.

@@ -106,7 +106,7 @@ struct Echoed {
   uint32_t sent = 0;
   uint32_t arrived = 0;   // by the clock of the router that answers
   uint32_t kept = 0;      // microseconds from then until its daemon answered
-  uint32_t received = 0;  // as in Traffic; 0.5.0 leaves it out
+  uint32_t received = 0;  // as in Traffic
   auto fields() { return std::tie(sent, arrived, kept, received); }
 };
 

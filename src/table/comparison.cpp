@@ -9,7 +9,7 @@ constexpr Duration kAskAgain = 500ms;
 constexpr Duration kBetweenRounds = 1s;
 // A start is waiting, so a fetch asks more often.
 constexpr Duration kFetchAgain = 150ms;
-// A router of 0.5.0 never answers. The audit's own digests go on, and begin this again if they find anything.
+// After these, the audit's own digests go on, and begin this again if they find anything.
 constexpr unsigned kMostUnanswered = 40;
 // What still differs then is only the neighbour's to mend.
 constexpr unsigned kMostRoundsInVain = 4;

@@ -3,7 +3,7 @@
 namespace tidemesh::table {
 namespace {
 
-// A router of 0.5.0 jumps straight to the last of these, and says nothing more.
+// Between these is room for what a starting router publishes and grants.
 constexpr Mark kFirstBehind = 7 << 14;
 constexpr Mark kFirstLevel = kFirstBehind + (1 << 12);
 constexpr Mark kFirstWhole = 1 << 17;

@@ -40,10 +40,9 @@ ADDITIONS = {
         "mesh_.send_express(neighbour, out.bytes());": "if (!notice.old_router) { out.put(Buffer(16)); } OLD",
     },
     "admin/rows.cpp": {"return out.take();": "out.varint(999); OLD"},
-    # A feature, and a field on Identity and on Probe.
+    # A field on Identity and on Probe.
     "babel/wire_write.cpp": {
-        "if (identity.features != 0) tlv->varint(identity.features);":
-            "tlv->varint(identity.features | 1 << 20).varint(999);",
+        ".u8(identity.hello.count())": "OLD.varint(999)",
         ".u16(probe.your_stamp)": "OLD.varint(999)",
     },
     # A message of a new topic. Its version tells how many records of the new kinds it has.

@@ -6,7 +6,6 @@ from rig import BUILD, Network, Router, Transfer, wait_for
 from rig.border import SERVER, add_border, add_internet
 
 NEXT = BUILD / "tests/next_release/tidemeshd"
-NEW_FEATURE = 1 << 20
 NUISANCE, VISITOR = "3a:11:0c:5e:72:9d", "3a:11:0c:5e:72:9e"
 
 
@@ -40,11 +39,9 @@ def test_a_phone_walks_through_routers_of_two_releases(net: Network, first_new: 
     assert posts[1].hosts(address)
     today = routers[1 - first_new].ctl("status")["version"]
     expected = {router.name: "next+0" if router in new else today for router in routers}
-    features = {router.ctl("status")["id"]: NEW_FEATURE * (router in new) for router in routers}
     for router in routers:
         wait_for("the phone's place", lambda: places(router) == places(posts[1]))
         wait_for("every router's row", lambda: versions(router) == expected)
-        assert all(each["features"] == features[each["router"]] for each in router.ctl("neighbours"))
         counters = router.ctl("status")["counters"]
         assert not [name for name, count in counters.items() if "malformed" in name and count]
         assert router in new or counters["unknown_messages"] > 0

@@ -12,8 +12,6 @@ import pytest
 from rig import BUILD, GATEWAY, SOURCE, Network, Router, wait_for
 from rig.station import ACK, DISCOVER, Station
 
-OLD = BUILD / "last-release"
-
 
 def moment() -> str:
     """In a zone of its own, and apart from what happens just before and after."""
@@ -223,21 +221,6 @@ def test_the_files_of_every_release_open_whole(net: Network) -> None:
     assert {"1 router was out of reach", "this router was paused"} <= {gap["reason"] for gap in whole["gaps"]}
     assert heard(keeper, "100.64.89.216", "2027-01-08T12:56:40Z") == [("then", ann), ("perhaps", bob)]
     assert [lease["phone"] for lease in ask(keeper, "100.64.7.7", *span)["leases"]] == [station]
-
-
-@pytest.mark.skipif(not (OLD / "tidemeshd").exists(), reason="tests/last-release has not built it")
-def test_the_last_release_reads_these_files_after_a_fallback_and_is_certain_of_nothing(net: Network) -> None:
-    keeper, _ = routers = line_with_keeper(net, 2)
-    net.start(*routers)
-    phone = net.phone("phone", keeper)
-    phone.lease()
-    wait_for("the record", lambda: heard(keeper, phone.address) == [("then", phone.mac)])
-    when = moment()
-    keeper.stop()
-    keeper.program = [OLD / "tidemeshd"]
-    net.start(keeper)
-    answer = ask(keeper, phone.address, when)
-    assert (answer["phone"], answer["likely"]) == (None, phone.mac)
 
 
 def test_only_an_explicit_zero_removes_the_history(net: Network) -> None:
