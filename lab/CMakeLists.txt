@@ -5,6 +5,10 @@ find_package(Threads REQUIRED)
 file(GLOB LAB_SOURCES CONFIGURE_DEPENDS
   scenario/*.cpp capacity/*.cpp world/*.cpp tcp/*.cpp checks/*.cpp report/*.cpp html/*.cpp sim/*.cpp explore/*.cpp
   procs/*.cpp span/*.cpp realtime/*.cpp)
+# The simulator runs the daemon's own code that fills the BPF programs' maps. This makes no system call.
+foreach(name maps map_forwarding networks next_hops)
+  list(APPEND LAB_SOURCES ../src/linux/kernel/${name}.cpp)
+endforeach()
 add_library(tidemesh_lab STATIC ${LAB_SOURCES})
 target_include_directories(tidemesh_lab PUBLIC .)
 target_link_libraries(tidemesh_lab PUBLIC tidemesh_core nlohmann_json::nlohmann_json CLI11::CLI11 Threads::Threads)

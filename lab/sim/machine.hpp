@@ -3,7 +3,6 @@
 #include <deque>
 #include <functional>
 
-#include "linux/bpf/arrivals.hpp"
 #include "roaming/replay_buffer.hpp"
 #include "router/router.hpp"
 #include "sim/kernel.hpp"
@@ -15,7 +14,7 @@ namespace tidemesh::lab {
 
 // One simulated router: the protocol core as its daemon, over a model kernel and disk. Its methods are
 // Engine's.
-class Machine : Host {
+class Machine : Host, Kernel::Outside {
  public:
   Machine(const Scenario& scenario, const RunOptions& options, World& world, TableWatch& watch,
           RouterIndex index);
@@ -39,15 +38,14 @@ class Machine : Host {
  private:
   using Input = std::function<void()>;
 
-  Forwarding& forwarding() override { return kernel_; }
+  Forwarding& forwarding() override { return kernel_.newest(); }
   void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) override;
   void send_access(Bytes frame) override { send(Port::access, frame); }
   void deauthenticate(Mac phone) override { world_.deauthenticate(now_, index_, phone); }
   size_t replay(const Departure& departure, const NextHop& via) override;
-  void expect_replay(Ipv4 address) override;
+  void expect_replay(Ipv4 address) override { maps().expect_replay(settings_.pool.index(address)); }
   std::optional<Time> last_heard(Ipv4 address) override {
-    const auto talker = talkers_.find(address.value);
-    return talker != talkers_.end() ? std::optional(talker->second) : std::nullopt;
+    return maps().last_heard(settings_.pool.index(address));
   }
   void send_again(Bytes packet) override;
   UnsureBacklog unsure_backlog() override;
@@ -55,10 +53,19 @@ class Machine : Host {
   TableFile* table_file() override { return &table_file_; }
   void report(const Event& event) override;
 
-  // The machine's monotonic clock, which starts again when the power comes back.
-  Time clock() const { return now_ + clock_offset_; }
+  void transmit(Port port, Bytes frame) override { world_.transmit(now_, index_, port, frame); }
+  void wake_at(Time time) override { world_.wake_at(time, index_, 0); }
+  void on_socket(Port port, Bytes frame) override;
+  void on_delivered(Bytes frame) override;
+  void on_hub_frame(Bytes frame) override;
+  void on_alerts() override;
+
+  os::Maps& maps() { return kernel_.newest().maps(); }
+  os::NextHops& next_hops() { return kernel_.newest().next_hops(); }
+  Time clock() const { return kernel_.clock(); }
+  Duration clock_offset() const { return clock() - now_; }
   // The same as the daemon reads it, which is after the work that it has done in this turn.
-  Time daemon_clock() const { return std::max(now_, processor_.free_at()) + clock_offset_; }
+  Time daemon_clock() const { return std::max(now_, processor_.free_at()) + clock_offset(); }
   // Inputs must wait.
   bool held() const { return paused_ || processor_.free_at() > now_; }
   void send(Port port, Bytes frame);
@@ -70,27 +77,16 @@ class Machine : Host {
   void stop();
   std::vector<LeaseView> sampled_leases() const;
   void tell(Input input);
-  void watch_sent(Mac neighbour);
-  void raise(Mac neighbour, bpf::Alarm alarm);
-  void listen(Port port, Bytes frame);
+  void tell_radio(bool up);
+  void tell_uplink(Upstreams states);
   void hear(Time arrived, Port port, Bytes frame);
   template <class Inputs>
   void run(const Inputs& inputs);
   void arm();
-  void take_from_phone(Ipv4 sender, const Packet& packet, Bytes frame);
-  void copy_to_daemon(UnsurePacket packet);
-  void leave_district(const Packet& packet, Bytes frame);
-  void forward(Port port, const Packet& packet, Bytes frame);
-  void slow(Port in, Port out, const Packet& packet, Buffer& frame);
-  void follow_detour(const Packet& packet, Bytes frame);
-  void send_round(const Detours::Step& step, const Packet& packet, Bytes frame);
-  void enqueue(Mac neighbour, const Packet& packet, Buffer frame);
-  void dequeue();
 
   World& world_;
   const RouterIndex index_;
   const Settings settings_;
-  const bool nat_;
   Time now_;
   Random random_;
   Kernel kernel_;
@@ -100,10 +96,7 @@ class Machine : Host {
   std::unique_ptr<Router> daemon_;
   std::string crash_;
   roaming::ReplayBuffer copies_;
-  bpf::Arrivals arrivals_{};
-  boost::unordered_flat_map<uint32_t, Time> talkers_;  // when each address last sent a packet
 
-  Duration clock_offset_{};
   bool powered_ = false;
   bool radio_up_ = true;
   Upstreams upstream_ = Upstream::working;
@@ -122,7 +115,6 @@ class Machine : Host {
   Time last_run_;
   Time poll_at_ = kNever;
   Time armed_ = kNever;
-  Time dequeue_at_ = kNever;
   Time began_;
   Time scenario_end_ = kNever;
   std::optional<double> busy_share_;

@@ -12,19 +12,15 @@ constexpr int kLongestLoop = 255;
 // A border's outbound address stands for the packets that are wrapped toward it.
 constexpr uint32_t kWrapped = uint32_t{admin::kOutboundRange.bytes[0]} << 24;
 
-std::optional<Kernel::Exit> look_up(const Kernel& kernel, Ipv4 address) {
-  if (address.value < kWrapped) return kernel.look_up({.destination = address});
-  Writer wrapping;
-  wrapping.u32(bpf::kExit | (address.value - kWrapped));
-  return kernel.look_up({.destination = kInternetIpv4, .wrapping = wrapping.bytes()});
+std::optional<Programs::Way> way_to(const Kernel& kernel, Ipv4 address) {
+  return kernel.in_charge() != nullptr ? kernel.in_charge()->programs().way_to(address, kernel.clock())
+                                       : std::nullopt;
 }
 
+// A detour counts as one hop, to its end.
 std::optional<RouterIndex> next_router(const Kernel& kernel, Ipv4 address) {
-  const auto exit = look_up(kernel, address);
-  if (!exit || exit->port != Port::radio) return std::nullopt;
-  // A detour counts as one hop, to its end.
-  const auto end = kernel.detours().end_for(exit->anchor);
-  return end.value_or(number_of(exit->to));
+  const auto way = way_to(kernel, address);
+  return way ? std::optional(way->detour_end.value_or(number_of(way->neighbour))) : std::nullopt;
 }
 
 // The routers on the way from `start` back to it, or none.
@@ -43,7 +39,7 @@ std::vector<RouterIndex> loop_through(RouterIndex start, Ipv4 address,
 bool passable(const std::vector<RouterIndex>& path, Ipv4 address, std::span<const Kernel* const> kernels,
               const Truth& truth) {
   const auto blocked = [&](RouterIndex from, RouterIndex to) {
-    if (kernels[from]->detours().end_for(look_up(*kernels[from], address).value().anchor)) return false;
+    if (way_to(*kernels[from], address).value().detour_end) return false;
     return std::ranges::none_of(truth.edges(from), [&](const Truth::Edge& edge) {
       const LinkSpec& link = truth.link(edge.link);
       return edge.to == to && link.up && link.loss[link.ends[0] == from ? 0 : 1] < 1;
@@ -77,8 +73,9 @@ void TableWatch::expand_anchors(std::span<const Kernel* const> kernels) {
     const RouterIndex router = first->first;
     const auto last =
         std::find_if(first, anchors_.end(), [&](const auto& entry) { return entry.first != router; });
-    for (const Ipv4 address : kernels[router]->watched()) {
-      const auto anchor = kernels[router]->anchor_of(address);
+    const ModelForwarding* forwarding = kernels[router]->in_charge();
+    for (const Ipv4 address : forwarding != nullptr ? forwarding->watched() : std::span<const Ipv4>()) {
+      const auto anchor = forwarding->anchor_of(address);
       if (anchor && std::binary_search(first, last, std::pair(router, *anchor))) suspect(router, address);
     }
     first = last;

@@ -48,7 +48,6 @@ Buffer ip_frame(const Packet& header, Protocol protocol, size_t length) {
   Buffer frame(kEthernetHeader + (header.v6 ? kIpv6Header : kIpv4Header) + length);
   readdress(frame, header.to, header.from);
   store_big_u16(&frame[12], header.v6 ? kTypeIpv6 : kTypeIpv4);
-  set_ttl(frame, header.v6, header.ttl);
   uint8_t* ip = &frame[kEthernetHeader];
   if (header.v6) {
     store_big_u16(ip, 0x6000 | header.traffic_class << 4);
@@ -63,8 +62,8 @@ Buffer ip_frame(const Packet& header, Protocol protocol, size_t length) {
     ip[9] = static_cast<uint8_t>(protocol);
     store_big_u32(ip + 12, header.source.value);
     store_big_u32(ip + 16, header.destination.value);
-    store_big_u16(ip + 10, checksum({ip, kIpv4Header}));
   }
+  set_ttl(frame, header.v6, header.ttl);
   return frame;
 }
 
@@ -76,17 +75,12 @@ void readdress(Buffer& frame, Mac to, Mac from) {
   std::ranges::copy(from.bytes, std::ranges::copy(to.bytes, frame.begin()).out);
 }
 
-void set_ttl(Buffer& frame, bool v6, uint8_t ttl) { frame[kEthernetHeader + (v6 ? 7 : 8)] = ttl; }
-
-void set_dscp(Buffer& frame, bool v6, uint8_t dscp) {
-  const int shift = v6 ? 6 : 2;
-  const uint16_t start = Reader(Bytes(frame).subspan(kEthernetHeader)).u16();
-  std::ranges::copy(Writer().u16((start & ~(0x3f << shift)) | dscp << shift).bytes(),
-                    &frame.at(kEthernetHeader));
-}
-
-void mark_congestion(Buffer& frame, bool v6) {
-  frame[kEthernetHeader + 1] |= kCongestionMark << (v6 ? 4 : 0);
+void set_ttl(Buffer& frame, bool v6, uint8_t ttl) {
+  uint8_t* ip = &frame[kEthernetHeader];
+  ip[v6 ? 7 : 8] = ttl;
+  if (v6) return;
+  store_big_u16(ip + 10, 0);
+  store_big_u16(ip + 10, checksum({ip, (ip[0] & 0xfU) * 4}));
 }
 
 std::optional<Packet> parse_packet(Bytes frame) {
@@ -126,51 +120,7 @@ std::optional<Packet> parse_packet(Bytes frame) {
     option += kDetourOption;
   }
   if (header > option) packet.wrapping = ip.first(header).subspan(option + kFraming);
-  if (header > option && !packet.v6) packet.sender_tag = load_big_u16(&ip[option + 2]);
   return packet;
-}
-
-namespace {
-
-Buffer with_options(Bytes frame, const Packet& packet, Bytes detour, Bytes wrapping) {
-  const size_t plain = packet.v6 ? kIpv6Header : kIpv4Header;
-  const auto protocol = static_cast<uint8_t>(packet.protocol);
-  Writer out;
-  out.put(frame.first(kEthernetHeader + plain));
-  const auto add = [&](Bytes option, uint8_t next_header, uint16_t sender_tag) {
-    if (option.empty()) return;
-    if (packet.v6) out.u8(next_header).u8(option.size() / 8).u8(kWrappingOption6).u8(option.size());
-    if (!packet.v6) out.u8(kWrappingOption4).u8(kFraming + option.size()).u16(sender_tag);
-    out.put(option);
-  };
-  add(detour, wrapping.empty() ? protocol : kDestinationOptions, 0);
-  add(wrapping, protocol, packet.sender_tag);
-  const size_t added = out.size() - kEthernetHeader - plain;
-  Buffer result = out.put(packet.payload).take();
-  uint8_t* ip = &result[kEthernetHeader];
-  if (packet.v6) {
-    store_big_u16(ip + 4, added + packet.payload.size());
-    ip[6] = added > 0 ? kDestinationOptions : protocol;
-  } else {
-    ip[0] = 0x40 | (plain + added) / 4;
-    store_big_u16(ip + 2, plain + added + packet.payload.size());
-    store_big_u16(ip + 10, 0);
-    store_big_u16(ip + 10, checksum({ip, plain + added}));
-  }
-  return result;
-}
-
-}  // namespace
-
-Buffer with_wrapping(Bytes frame, Bytes wrapping, uint16_t sender_tag) {
-  Packet packet = parse_packet(frame).value();
-  packet.sender_tag = sender_tag;
-  return with_options(frame, packet, packet.detour, wrapping);
-}
-
-Buffer with_detour(Bytes frame, Bytes detour) {
-  const Packet packet = parse_packet(frame).value();
-  return with_options(frame, packet, detour, packet.wrapping);
 }
 
 std::optional<Udp> parse_udp(const Packet& packet) {

@@ -31,9 +31,8 @@ struct Packet {
   uint8_t ttl = 64;
   uint8_t traffic_class = 0;
   Bytes payload;
-  Bytes detour;             // what follows the framing of a detour's option, which comes before the next
-  Bytes wrapping;           // what follows the framing of the routers' own option, if it has one
-  uint16_t sender_tag = 0;  // the end of that framing, in IPv4
+  Bytes detour;    // what follows the framing of a detour's option, which comes before the next
+  Bytes wrapping;  // what follows the framing of the routers' own option, if it has one
 
   // IPv6 that never leaves its link, as all routing traffic is.
   bool link_scoped() const { return v6 && (destination6.bytes[0] == 0xfe || destination6.bytes[0] == 0xff); }
@@ -57,15 +56,7 @@ struct Arp {
 // The frame must hold a whole Ethernet header.
 Mac destination_of(Bytes frame);
 void readdress(Buffer& frame, Mac to, Mac from);
-// These three leave the IPv4 header's checksum stale. Nothing in the simulator reads it.
 void set_ttl(Buffer& frame, bool v6, uint8_t ttl);
-void set_dscp(Buffer& frame, bool v6, uint8_t dscp);
-void mark_congestion(Buffer& frame, bool v6);
-
-// The same packet with that in place of Packet::wrapping. It is empty, or 4 bytes short of a multiple of 8.
-Buffer with_wrapping(Bytes frame, Bytes wrapping, uint16_t sender_tag = 0);
-// The same for Packet::detour, which is empty or has 20 bytes.
-Buffer with_detour(Bytes frame, Bytes detour);
 
 std::optional<Packet> parse_packet(Bytes frame);
 std::optional<Udp> parse_udp(const Packet& packet);

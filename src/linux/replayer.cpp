@@ -55,16 +55,6 @@ void Replayer::read() {
   });
 }
 
-std::optional<Time> Replayer::last_heard(Ipv4 address) {
-  const uint32_t index = kernel_.pool.index(address);
-  const bpf::Talker talker = kernel_.programs.tables().talkers[bpf::talker_slot(index)];
-  if (talker.index != index) return std::nullopt;
-  const Time read_at = now();
-  const auto tick = static_cast<uint32_t>(read_at.time_since_epoch() / 1ns >> bpf::kTickShift);
-  return read_at -
-         std::chrono::duration_cast<Duration>(1ns * (int64_t{tick - talker.tick} << bpf::kTickShift));
-}
-
 size_t Replayer::replay(const Departure& departure, const NextHop& via) {
   read();
   const std::optional<MeshLink>& link = kernel_.next_hops.link(via.interface);
@@ -74,11 +64,6 @@ size_t Replayer::replay(const Departure& departure, const NextHop& via) {
   for (Buffer& copy : copies_.take(departure, last_heard(departure.address)))
     sent += send(std::move(copy), *link, hop);
   return sent;
-}
-
-void Replayer::expect(Ipv4 address) {
-  kernel_.programs.tables().arrivals.expect_replay(kernel_.pool.index(address),
-                                                   now().time_since_epoch() / 1ns);
 }
 
 bool Replayer::send(Buffer copy, const MeshLink& link, const bpf::Hop& hop) {

@@ -19,8 +19,10 @@ class Replayer {
   // Gives the number of packets sent.
   size_t replay(const Departure& departure, const NextHop& via);
   // At the phone's new router.
-  void expect(Ipv4 address);
-  std::optional<Time> last_heard(Ipv4 address);
+  void expect(Ipv4 address) { kernel_.programs.expect_replay(kernel_.pool.index(address)); }
+  std::optional<Time> last_heard(Ipv4 address) {
+    return kernel_.programs.last_heard(kernel_.pool.index(address));
+  }
 
  private:
   void read();

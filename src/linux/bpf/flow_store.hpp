@@ -82,7 +82,7 @@ inline void set_ends(Flow& flow, const EndsWords& words) {
 
 // Turns the core's flows into pages and back, for the daemon and the simulator. Each keeps the pages in its
 // own way, and also overrides choose_exits, phones_with_flows and forget_flows.
-class FlowStore : public Forwarding {
+class FlowStore : public virtual Forwarding {
  public:
   struct Page {
     // `read` is given each EndsWord and its page, and says whether there is one.

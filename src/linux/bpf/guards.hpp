@@ -5,9 +5,6 @@
 // What a phone may reach of a router, and of the networks behind a border.
 namespace tidemesh::bpf {
 
-// The verifier knows this, and so skips a border's code when a lamppost starts.
-extern "C" const volatile __u32 has_uplink = 0;
-
 INLINE bool is_border() { return has_uplink != 0; }
 
 INLINE Reach reach_of(const Address& address) {

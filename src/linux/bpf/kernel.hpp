@@ -3,8 +3,11 @@
 #include <linux/bpf.h>
 
 // The kernel's helpers and libbpf's way to declare a map. libbpf's own header for these is not valid C++.
-#define SECTION(name) __attribute__((section(name), used))
 #define INLINE static inline __attribute__((always_inline))
+
+// The simulator compiles the programs for the host, and has its own form of this part (lab/sim/programs.cpp).
+#ifndef SIMULATED_KERNEL
+#define SECTION(name) __attribute__((section(name), used))
 // The verifier walks such a function once, and knows nothing of its result. Inlined, its branches would
 // multiply with all those around it. It takes only numbers, since a frame would need a kernel built with BTF.
 // It must use each of them, or its callers leave that one unset.
@@ -17,11 +20,27 @@
     int (*key_size)[sizeof(Key)];                   \
     int (*value_size)[sizeof(Value)];               \
   } name SECTION(".maps")
+#define RING(name, bytes)              \
+  struct name##_map {                  \
+    int (*type)[BPF_MAP_TYPE_RINGBUF]; \
+    int (*max_entries)[bytes];         \
+  } name SECTION(".maps")
 
 template <int Id, typename Result = long, typename... Arguments>
 INLINE Result helper(Arguments... arguments) {
   return reinterpret_cast<Result (*)(Arguments...)>(Id)(arguments...);
 }
+
+// The compiler would work out the address of so common a field once for all, which the verifier refuses.
+INLINE __u32 priority_of(const __sk_buff* frame) {
+  __u64 priority;
+  asm volatile("%0 = *(u32 *)(%1 + %2)"
+               : "=r"(priority)
+               : "r"(frame), "i"(__builtin_offsetof(__sk_buff, priority))
+               : "memory");
+  return priority;
+}
+#endif
 
 template <typename Value>
 INLINE Value* lookup(void* map, const void* key) {
@@ -36,16 +55,6 @@ INLINE bool load(__sk_buff* frame, __u32 offset, T& value) {
 template <typename T>
 INLINE bool store(__sk_buff* frame, __u32 offset, const T& value, __u64 flags = 0) {
   return helper<BPF_FUNC_skb_store_bytes>(frame, offset, &value, sizeof value, flags) == 0;
-}
-
-// The compiler would work out the address of so common a field once for all, which the verifier refuses.
-INLINE __u32 priority_of(const __sk_buff* frame) {
-  __u64 priority;
-  asm volatile("%0 = *(u32 *)(%1 + %2)"
-               : "=r"(priority)
-               : "r"(frame), "i"(__builtin_offsetof(__sk_buff, priority))
-               : "memory");
-  return priority;
 }
 
 // To or from network byte order.

@@ -12,10 +12,14 @@ using namespace tidemesh::bpf;
 // The state that all the programs share. libbpf finds no map that is inside a namespace.
 extern "C" {
 
+#ifndef SIMULATED_KERNEL
 // Bare words, since the kernel refuses the type information for a C++ class, and VERIFIED_ONCE needs that of
 // the functions.
 __u64 table_words[sizeof(Tables) / sizeof(__u64)];
 static Tables& tables = reinterpret_cast<Tables&>(table_words);
+// The verifier knows this, and so skips a border's code when a lamppost starts.
+extern const volatile __u32 has_uplink = 0;
+#endif
 
 // The daemon fits it to the pool.
 MAP(hosts, BPF_MAP_TYPE_ARRAY, BPF_F_MMAPABLE, 1, __u32, HostGroup);
@@ -46,10 +50,7 @@ MAP(few_let_out, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, 1, PageKey, FewFlows);
 MAP(windows, BPF_MAP_TYPE_LRU_HASH, 0, 1, ConnectionKey, Window);
 MAP(gates, BPF_MAP_TYPE_LRU_HASH, 0, 1, ConnectionKey, Gate);
 // Of Alerts. One that finds no room is raised again soon.
-struct AlertsMap {
-  int (*type)[BPF_MAP_TYPE_RINGBUF];
-  int (*max_entries)[4096];
-} alerts SECTION(".maps");
+RING(alerts, 4096);
 }
 
 namespace tidemesh::bpf {

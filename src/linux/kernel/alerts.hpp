@@ -4,6 +4,7 @@
 
 #include "linux/io/event_loop.hpp"
 #include "linux/kernel/next_hops.hpp"
+#include "linux/kernel/programs.hpp"
 
 struct ring_buffer;
 

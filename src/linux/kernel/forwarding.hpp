@@ -1,17 +1,16 @@
 #pragma once
 
-#include "base/prefetch.hpp"
 #include "linux/kernel/filters.hpp"
 #include "linux/kernel/flows.hpp"
+#include "linux/kernel/map_forwarding.hpp"
 #include "linux/kernel/restart_file.hpp"
 #include "linux/kernel/routes.hpp"
 #include "linux/kernel/shaper.hpp"
 
 namespace tidemesh::os {
 
-// Gives the core's routes to the BPF programs. Host routes are two arrays in shared memory: address to
-// anchor, and anchor to next hop.
-class KernelForwarding final : public KernelFlows {
+// Adds what only a real router has: the kernel's own routes and queues, the filters, and the restart file.
+class KernelForwarding final : public MapForwarding, public KernelFlows {
  public:
   struct Parts {
     const Pool& pool;
@@ -24,9 +23,9 @@ class KernelForwarding final : public KernelFlows {
   };
 
   explicit KernelForwarding(const Parts& parts)
-      : KernelFlows(parts.programs, parts.restart_file.found()),
-        parts_(parts),
-        hosts_(parts.programs.hosts()) {
+      : MapForwarding(parts.pool, parts.programs, parts.next_hops),
+        KernelFlows(parts.programs, parts.restart_file.found()),
+        parts_(parts) {
     parts_.netlink.show_done_in(&parts_.programs.tables().done_batch);
     parts_.next_hops.presume(parts_.restart_file.take_addresses());
   }
@@ -34,17 +33,6 @@ class KernelForwarding final : public KernelFlows {
   KernelForwarding(const KernelForwarding&) = delete;
   KernelForwarding& operator=(const KernelForwarding&) = delete;
 
-  void route_anchor(Anchor anchor, const std::optional<NextHop>& via) override;
-  void detour_anchor(Anchor anchor, uint8_t slot) override;
-  void set_detour(uint8_t slot, const Detour& detour) override;
-  void number_link(LinkNumber number, const std::optional<NextHop>& to) override;
-  void anchor_router(uint32_t hardware, std::optional<Anchor> anchor) override {
-    parts_.programs.set_router(hardware, anchor);
-  }
-  void deliver_host(Ipv4 address, Mac phone) override;
-  void anchor_host(Ipv4 address, Anchor anchor) override { set_host(address, anchor); }
-  void drop_host(Ipv4 address) override { set_host(address, 0); }
-  void prefetch_host(Ipv4 address) const override { prefetch_memory(&hosts_[parts_.pool.index(address)]); }
   void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) override;
   void forget_prefix(const Prefix& prefix) override;
   void preserve(Anchor anchor, const Preserved::Source& source) override {
@@ -66,20 +54,11 @@ class KernelForwarding final : public KernelFlows {
     parts_.restart_file.ways().set_default_way(v4, link);
   }
   void preserve_use(Ipv4 address, bool in_use) override {
-    const uint16_t entry = hosts_[parts_.pool.index(address)];
+    const uint16_t entry = host_entry(address);
     if ((entry & bpf::kLocal) != 0) parts_.restart_file.preserve_use(entry % bpf::kPhones, in_use);
   }
   void take_over() override;
-  void on_authentic(const NextHop& from, bool fresh) override { parts_.next_hops.on_authentic(from, fresh); }
-  void on_neighbour_lost(const NextHop& at) override { parts_.next_hops.end_hold(at); }
-  void forget_neighbour(const NextHop& at) override { parts_.next_hops.release(at); }
-  void pace(const NextHop& to, uint32_t ns_per_byte) override;
-  Traffic traffic(const NextHop& to) override;
 
-  // While the uplink works, packets that Babel has no route for take it, or are dropped unless it is open.
-  void set_uplink(bool working);
-  // New connections are refused in a family that has long had none.
-  void set_ways_out(Upstreams ways, Time now);
   // Routes to the routers' addresses follow the anchors, whose updates wait for no kernel route. So they are
   // kept as the pool's are.
   void set_management(const Prefix& subnet);
@@ -90,16 +69,15 @@ class KernelForwarding final : public KernelFlows {
 
  private:
   bool is_management_address(const Prefix& prefix) const;
-  bool may_be_routed(const Prefix& prefix) const;
-  void shape(const NextHop& to);
-  void set_host(Ipv4 address, uint16_t entry);
+  void before_delivering(uint32_t place, Ipv4 address, Mac phone) override;
+  void on_too_many_phones() override;
+  void set_host(Ipv4 address, uint16_t entry) override;
+  void shape(const NextHop& to) override;
 
   Parts parts_;
-  uint16_t* hosts_;
   Shaper shaper_{parts_.netlink, parts_.restart_file.found().has_value()};
   std::optional<Prefix> management_;
   bool taken_over_ = false;
-  uint32_t last_phone_ = 0;
   bool overflowed_ = false;
 };
 

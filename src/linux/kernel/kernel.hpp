@@ -4,6 +4,23 @@
 
 namespace tidemesh::os {
 
+class NetlinkNeighbours final : public NeighbourTable {
+ public:
+  explicit NetlinkNeighbours(Netlink& netlink) : netlink_(netlink) {}
+
+  Netlink::Batch add(const Neighbour& neighbour) override {
+    return netlink_.queue(add_neighbour(neighbour.link, neighbour.address, neighbour.mac));
+  }
+  void remove(int link, const Ipv6& address) override { netlink_.queue(remove_neighbour(link, address)); }
+  Netlink::Batch flush() override {
+    netlink_.flush();
+    return netlink_.done();
+  }
+
+ private:
+  Netlink& netlink_;
+};
+
 // The kernel's forwarding state. Making one closes the pool. What an earlier daemon left goes on forwarding
 // until Forwarding::take_over.
 struct Kernel {
@@ -13,7 +30,7 @@ struct Kernel {
         undo_path(std::move(undo_file)),
         programs(pool, border),
         restart_file(restart_path, netlink, pool),
-        next_hops(netlink, programs),
+        next_hops(neighbours, programs),
         routes(netlink, next_hops, pool),
         forwarding({pool, netlink, programs, next_hops, routes, filters, restart_file}) {
     if (border) forwarding.let_out_tracked_flows(pool);
@@ -25,6 +42,7 @@ struct Kernel {
   Programs programs;
   Filters filters;
   RestartFile restart_file;
+  NetlinkNeighbours neighbours{netlink};
   NextHops next_hops;
   Routes routes;
   KernelForwarding forwarding;

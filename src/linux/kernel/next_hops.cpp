@@ -38,7 +38,7 @@ void NextHops::set_mac(Entry& entry, const MeshLink& own, Mac mac) {
   if (std::exchange(entry.mac, mac) == mac) return;
   std::ranges::copy(own.mac.value().bytes,
                     std::ranges::copy(mac.bytes, tables_.hops[place_of(entry)].macs).out);
-  entry.told = netlink_.queue(add_neighbour(own.index, entry.hop.address, mac));
+  entry.told = neighbours_.add({own.index, entry.hop.address, mac});
 }
 
 std::optional<InterfaceId> NextHops::interface_at(int index) const {
@@ -58,7 +58,7 @@ void NextHops::compare(const std::vector<Neighbour>& listed) {
     const std::optional<MeshLink>& own = link(entry.hop.interface);
     if (own && entry.mac &&
         std::ranges::count(listed, Neighbour{own->index, entry.hop.address, *entry.mac}) == 0)
-      netlink_.queue(add_neighbour(own->index, entry.hop.address, *entry.mac));
+      neighbours_.add({own->index, entry.hop.address, *entry.mac});
   }
 }
 
@@ -92,7 +92,7 @@ void NextHops::end_hold(const NextHop& hop) {
 
 void NextHops::release(const NextHop& hop) {
   const auto found = std::ranges::find(entries_, hop, &Entry::hop);
-  if (found != entries_.end()) found->free_since = now();
+  if (found != entries_.end()) found->free_since = maps_.now();
 }
 
 // None if another sender has just overwritten the slot, unless the last packet's address fits. The
@@ -115,8 +115,8 @@ NextHops::Ways NextHops::prepare(const NextHop& to) {
   const Entry* const found = find_or_add(to);
   if (!found) return {};
   const Entry& entry = *found;
-  netlink_.flush();
-  const bool by_kernel = entry.key && netlink_.done() >= entry.told;
+  const Netlink::Batch done = neighbours_.flush();
+  const bool by_kernel = entry.key && done >= entry.told;
   return {by_kernel, entry.claimed || by_kernel ? entry.claimed : entry.mac};
 }
 
@@ -135,7 +135,7 @@ NextHops::Entry* NextHops::find_or_add(const NextHop& hop) {
     if (found->free_since == kNever) return nullptr;
     vacate(*found);
   }
-  *found = {.hop = hop, .free_since = now()};
+  *found = {.hop = hop, .free_since = maps_.now()};
   if (const auto& own = link(hop.interface); own && !own->mac) open(*found, own->index);
   return &*found;
 }
@@ -154,13 +154,12 @@ void NextHops::vacate(Entry& entry) {
   }
   tables_.outlets[place] = {};
   tables_.watches[place] = {};
-  if (const auto& old = link(entry.hop.interface))
-    netlink_.queue(remove_neighbour(old->index, entry.hop.address));
+  if (const auto& old = link(entry.hop.interface)) neighbours_.remove(old->index, entry.hop.address);
 }
 
 void NextHops::route_prefix(const Prefix& prefix, std::optional<uint8_t> place) {
   if (prefix.length == 0) default_places_.at(prefix.v4 ? 1 : 0) = place.value_or(0);
-  programs_.set_prefix(prefix, place);
+  maps_.set_prefix(prefix, place);
 }
 
 void NextHops::open(Entry& entry, int interface) {
@@ -195,11 +194,11 @@ void NextHops::take_key(Entry& entry) {
     holder->holds_key = false;
   }
   entry.holds_key = true;
-  programs_.set_place(entry.key.value(), place_of(entry));
+  maps_.set_place(entry.key.value(), place_of(entry));
 }
 
 void NextHops::give_up_key(Entry& entry) {
-  if (std::exchange(entry.holds_key, false)) programs_.set_place(entry.key.value(), std::nullopt);
+  if (std::exchange(entry.holds_key, false)) maps_.set_place(entry.key.value(), std::nullopt);
 }
 
 }  // namespace tidemesh::os

@@ -3,7 +3,7 @@
 #include "core/host.hpp"
 #include "linux/kernel/kept_ways.hpp"
 #include "linux/kernel/links.hpp"
-#include "linux/kernel/programs.hpp"
+#include "linux/kernel/maps.hpp"
 
 namespace tidemesh::os {
 
@@ -15,12 +15,23 @@ struct MeshLink {
   bool operator==(const MeshLink&) const = default;
 };
 
+// The kernel's own table of neighbours, by which Babel's packets are sent.
+class NeighbourTable {
+ public:
+  virtual ~NeighbourTable() = default;
+
+  virtual Netlink::Batch add(const Neighbour& neighbour) = 0;
+  virtual void remove(int link, const Ipv6& address) = 0;
+  // Sends what is queued, and gives the last batch that the kernel has taken.
+  virtual Netlink::Batch flush() = 0;
+};
+
 // The neighbours that packets are sent to. Their MAC addresses come from their fresh Babel packets, so
 // nothing waits for neighbour discovery over a lossy link.
 class NextHops {
  public:
-  NextHops(Netlink& netlink, Programs& programs)
-      : netlink_(netlink), programs_(programs), tables_(programs.tables()) {}
+  NextHops(NeighbourTable& neighbours, Maps& maps)
+      : neighbours_(neighbours), maps_(maps), tables_(maps.tables()) {}
 
   void set_link(InterfaceId interface, const std::optional<MeshLink>& link);
   std::optional<MeshLink> link(InterfaceId interface) const {
@@ -84,8 +95,8 @@ class NextHops {
   void give_up_key(Entry& entry);
   uint8_t place_of(const Entry& entry) const { return &entry - entries_.data() + 1; }
 
-  Netlink& netlink_;
-  Programs& programs_;
+  NeighbourTable& neighbours_;
+  Maps& maps_;
   bpf::Tables& tables_;
   std::map<NextHop, HopAddress> presumed_;
   std::vector<std::optional<MeshLink>> links_;  // up to the last that has been set

@@ -150,10 +150,6 @@ void Routes::set_access(int index) {
   if (!key.prefix.v4) index != 0 ? set(key, OnLink{index}) : remove(key);
 }
 
-bool Routes::in_pool(const Prefix& prefix) const {
-  return std::ranges::any_of(pools_, [&](const Prefix& pool) { return pool.contains(prefix); });
-}
-
 Routes::Target Routes::through(const std::optional<NextHop>& via) {
   if (!via) return RTN_BLACKHOLE;
   next_hops_.route_through(via);

@@ -52,9 +52,6 @@ class Routes {
   void lead_to_hub_from(const std::vector<Prefix>& networks);
   void bar_forwarding(const ForwardingBars& bars);
 
-  // Whether it is the pool or a part of it.
-  bool in_pool(const Prefix& prefix) const;
-
   void to_hub(const RouteKey& key) { set(key, Hub{}); }
   // No next hop drops, silently.
   void to_neighbour(const RouteKey& key, const std::optional<NextHop>& via) { set(key, through(via)); }

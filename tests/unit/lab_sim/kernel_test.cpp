@@ -6,26 +6,81 @@
 
 #include "sim/table_watch.hpp"
 #include "unit/lab_world/bench.hpp"
+#include "world/datagram.hpp"
+#include "world/transmitter.hpp"
 
 namespace tidemesh::lab {
 namespace {
 
 constexpr Ipv4 kAddress{0x0a000005};
+constexpr Mac kPhone = numbered_mac(3, 1);
+constexpr RouterIndex kBorder = 2;
 
-NextHop via(RouterIndex router) { return {0, link_local(radio_mac(router))}; }
+NextHop via(RouterIndex router) { return {kRadio, link_local(radio_mac(router))}; }
+
+// A kernel whose daemon is the test, and has heard all its neighbours.
+struct Rig : Kernel::Outside {
+  Rig(const RouterFacts& facts, const Time& now) : kernel(facts, *this, now) { start(); }
+
+  void start() {
+    kernel.load(1, true);
+    std::map<NextHop, os::HopAddress> neighbours;
+    for (RouterIndex router = 0; router <= kBorder; ++router) {
+      neighbours[via(router)] = {kRadioIndex, radio_mac(router)};
+      kernel.newest().next_hops().place(via(router));
+    }
+    kernel.newest().next_hops().presume(neighbours);
+    kernel.newest().set_radio(true);
+    kernel.newest().set_uplink(kernel.facts().border);
+    if (!kernel.restarting()) kernel.newest().take_over();
+  }
+
+  // What the kernel sends for that frame, or nothing.
+  Buffer pass(Port port, const Buffer& frame) {
+    sent.clear();
+    kernel.receive(port, frame);
+    return sent;
+  }
+
+  void transmit(Port /*port*/, Bytes frame) override { sent.assign(frame.begin(), frame.end()); }
+  void wake_at(Time /*time*/) override {}
+  void on_socket(Port /*port*/, Bytes /*frame*/) override {}
+  void on_delivered(Bytes /*frame*/) override {}
+  void on_hub_frame(Bytes /*frame*/) override {}
+  void on_alerts() override {}
+
+  Kernel kernel;
+  Buffer sent;
+};
 
 class Kernels : public testing::Test {
  protected:
   Kernels() {
-    for (RouterIndex router = 0; router < 3; ++router) {
-      kernels.emplace_back(router, Pool{bench.scenario.pool}, false, watch, bench.world.tracer(router), now);
-      views.push_back(&kernels.back());
+    for (RouterIndex router = 0; router <= kBorder; ++router) {
+      rigs.emplace_back(RouterFacts{router, pool, router == kBorder, true, watch, bench.world.tracer(router)},
+                        now);
+      views.push_back(&rigs.back().kernel);
     }
   }
+
+  ModelForwarding& at(RouterIndex router) { return rigs[router].kernel.newest(); }
 
   void check(Duration t) {
     truth.advance(t);
     watch.check(Time{t}, views, truth);
+  }
+
+  // To whom router 1 passes on a packet between the phone and the internet, or zeros.
+  Mac next_hop(bool outward) {
+    Packet header{.to = radio_mac(1), .source = kInternetIpv4, .destination = kAddress};
+    if (outward) std::swap(header.source, header.destination);
+    const Buffer sent = rigs[1].pass(Port::radio, udp_frame(header, {1, 2}));
+    return sent.empty() ? Mac{} : destination_of(sent);
+  }
+
+  Packet from_phone(bool v6 = false) const {
+    return {kGatewayMac,  kPhone, v6, kAddress, kInternetIpv4, Ipv6{pool.subnet_of(kAddress).bytes},
+            kInternetIpv6};
   }
 
   Bench bench{R"({"scenario": "test", "seconds": 10, "pool": "10.0.0.0/24"}
@@ -35,42 +90,87 @@ class Kernels : public testing::Test {
 {"link": [0, 1]}
 {"link": [1, 2]}
 {"t": 5, "do": "cut", "links": [[0, 1]]})"};
+  Pool pool{bench.scenario.pool, parse_prefix("2001:db8:1::/48")};
   Truth truth{bench.scenario};
   TableWatch watch{1};
-  Time now;
-  std::deque<Kernel> kernels;
+  Time now{10s};
+  std::deque<Rig> rigs;
   std::vector<const Kernel*> views;
 };
 
 TEST_F(Kernels, ThePoolNeverFallsToAShorterRoute) {
-  Kernel& kernel = kernels[1];
-  kernel.route_prefix(Prefix::of(Ipv4{}, 0), via(0));
-  EXPECT_EQ(kernel.look_up({.destination = kInternetIpv4}).value_or(Kernel::Exit{}).to, radio_mac(0));
-  EXPECT_FALSE(kernel.look_up({.destination = kAddress}));
-  kernel.route_prefix(Prefix::of(kAddress, 32), via(2));
-  EXPECT_EQ(kernel.look_up({.destination = kAddress}).value_or(Kernel::Exit{}).to, radio_mac(2));
-  kernel.anchor_host(kAddress, 7);
-  EXPECT_FALSE(kernel.look_up({.destination = kAddress}));
+  at(1).route_prefix(Prefix::of(Ipv4{}, 0), via(0));
+  EXPECT_EQ(next_hop(true), radio_mac(0));
+  EXPECT_EQ(next_hop(false), Mac{});
+  at(1).route_prefix(Prefix::of(kAddress, 32), via(2));
+  EXPECT_EQ(next_hop(false), radio_mac(2));
+  at(1).anchor_host(kAddress, 7);
+  EXPECT_EQ(next_hop(false), Mac{});
 }
 
 TEST_F(Kernels, APhoneMaySendOnlyFromTheAddressDeliveredToIt) {
-  const Mac owner = numbered_mac(3, 1);
-  kernels[0].deliver_host(kAddress, owner);
-  EXPECT_TRUE(kernels[0].admits({.from = owner, .source = kAddress}));
-  EXPECT_FALSE(kernels[0].admits({.from = numbered_mac(3, 2), .source = kAddress}));
-  kernels[0].anchor_host(kAddress, 1);
-  EXPECT_FALSE(kernels[0].admits({.from = owner, .source = kAddress}));
+  const auto admits = [&](Mac sender) {
+    Packet header = from_phone();
+    header.from = sender;
+    return !rigs[0].pass(Port::access, udp_frame(header, {1, 2})).empty();
+  };
+  at(0).route_prefix(Prefix::of(Ipv4{}, 0), via(1));
+  at(0).deliver_host(kAddress, kPhone);
+  EXPECT_TRUE(admits(kPhone));
+  EXPECT_FALSE(admits(numbered_mac(3, 2)));
+  at(0).anchor_host(kAddress, 1);
+  EXPECT_FALSE(admits(kPhone));
+}
+
+TEST_F(Kernels, TheLastDaemonsRoutesHoldUntilTheNextTakesOver) {
+  at(1).preserve(kSelf, {RouterId{1}});
+  at(1).route_prefix(Prefix::of(kAddress, 32), via(0));
+  rigs[1].start();
+  at(1).route_prefix(Prefix::of(kAddress, 32), via(2));
+  EXPECT_EQ(next_hop(false), radio_mac(0));
+  at(1).take_over();
+  EXPECT_EQ(next_hop(false), radio_mac(2));
+}
+
+TEST_F(Kernels, TheLabReadsAProbeThroughEitherWrappingInEitherFamily) {
+  at(0).deliver_host(kAddress, kPhone);
+  at(0).choose_exits({.best = {kBorder, kBorder}, .wraps = true});
+  at(0).anchor_router(kBorder, 1);
+  at(0).route_anchor(1, via(kBorder));
+  at(0).number_link(1, via(1));
+  at(1).number_link(1, via(kBorder));
+  at(0).set_detour(1, {.end = kBorder, .hops = {1, 1}});
+  for (const bool v6 : {false, true}) {
+    for (const bool detoured : {false, true}) {
+      at(0).detour_anchor(1, detoured ? 1 : 0);
+      const Buffer plain = datagram_frame(from_phone(v6), {.id = {1, 2, 3}}, 160);
+      const Buffer wrapped = rigs[0].pass(Port::access, plain);
+      ASSERT_EQ(wrapped.size(), plain.size() + (detoured ? 32 : 8));
+      const Packet packet = parse_packet(wrapped).value();
+      EXPECT_EQ(packet.wrapping.size(), 4);
+      EXPECT_EQ(Reader(packet.wrapping).u32(), bpf::kExit | kBorder);
+      EXPECT_EQ(packet.detour.size(), detoured ? 20 : 0);
+      EXPECT_EQ(parse_datagram(packet).value().id.number, 3);
+      EXPECT_FALSE(is_control(wrapped));
+
+      Buffer out = rigs[kBorder].pass(Port::radio, detoured ? rigs[1].pass(Port::radio, wrapped) : wrapped);
+      ASSERT_EQ(out.size(), plain.size());
+      readdress(out, kGatewayMac, kPhone);
+      set_ttl(out, v6, from_phone().ttl);
+      EXPECT_EQ(out, plain);
+    }
+  }
 }
 
 TEST_F(Kernels, ALoopIsTimedFromTheChangeThatMakesItToTheOneThatEndsIt) {
-  for (Kernel& kernel : kernels) kernel.anchor_host(kAddress, 1);
-  kernels[0].route_anchor(1, via(1));
-  kernels[1].route_anchor(1, via(2));
+  for (Rig& rig : rigs) rig.kernel.newest().anchor_host(kAddress, 1);
+  at(0).route_anchor(1, via(1));
+  at(1).route_anchor(1, via(2));
   check(1s);
   EXPECT_TRUE(watch.idle());
-  kernels[1].route_anchor(1, via(0));
+  at(1).route_anchor(1, via(0));
   check(2s);
-  kernels[0].drop_host(kAddress);
+  at(0).drop_host(kAddress);
   check(3s);
   ASSERT_EQ(watch.loops().size(), 1);
   EXPECT_EQ(watch.loops()[0].first, 2s);
@@ -79,8 +179,8 @@ TEST_F(Kernels, ALoopIsTimedFromTheChangeThatMakesItToTheOneThatEndsIt) {
 }
 
 TEST_F(Kernels, ALoopEndsWhenOneOfItsLinksIsCut) {
-  kernels[0].route_prefix(Prefix::of(Ipv4{}, 0), via(1));
-  kernels[1].route_prefix(Prefix::of(Ipv4{}, 0), via(0));
+  at(0).route_prefix(Prefix::of(Ipv4{}, 0), via(1));
+  at(1).route_prefix(Prefix::of(Ipv4{}, 0), via(0));
   for (const Duration t : {4s, 5s, 6s, 7s}) check(t);
   ASSERT_FALSE(watch.loops().empty());
   EXPECT_EQ(watch.loops().back().last, 5s);
