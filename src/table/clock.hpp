@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/jump_limit.hpp"
 #include "core/context.hpp"
 
 namespace tidemesh::table {
@@ -12,7 +13,7 @@ namespace tidemesh::table {
 using Stamp = uint32_t;
 using Ticks = std::chrono::duration<int64_t, std::ratio<1, 4>>;
 
-// The limit is far beyond any true reading, and so far from wrapping that nothing can push a stamp over.
+// The limit is years beyond any reading that a clock takes from another.
 constexpr bool plausible(Stamp stamp) { return stamp > 0 && stamp < 0xf000'0000; }
 
 // Names a stretch in which some router's clock has run without a stop or a jump. Within one, the difference
@@ -29,7 +30,8 @@ struct Reading {
 };
 
 // A logical clock that runs at the speed of monotonic time and jumps forward to any later reading that
-// it hears, whose era it then takes. It starts at 1 and lasts 30 years.
+// it hears, whose era it then takes. It starts at 1 and lasts 27 years. It passes over a reading that would
+// use up its range.
 class Clock {
  public:
   static constexpr size_t kMaxFormerEras = 16;
@@ -101,20 +103,28 @@ class Clock {
 
   // Two clocks that nearly agree each seem ahead at times, so between them the higher era stands.
   void observe(Reading heard) {
-    const int64_t lead = int64_t{heard.stamp} - now();
+    const Stamp own = now();
+    if (!limit_.allows(context_.now, own, heard.stamp)) return;
+    const int64_t lead = int64_t{heard.stamp} - own;
     if (lead > 1 || (lead >= -1 && heard.era > era_)) enter(heard);
     shared_ = shared_ || heard.era == era_;
     epoch_ = std::min<Time>(epoch_, context_.now - Ticks(heard.stamp));
   }
-  // From a stamp on the disk. Nothing says how long it has lain there, so a jump to it begins an era.
+  // From its own reading on the disk. Nothing says how long it has lain there, so a jump to it begins an era.
   void resume(Stamp stamp) {
-    if (stamp <= now()) return;
+    if (stamp <= now() || stamp > kMostFromADisk) return;
     enter({new_era(stamp), stamp});
     epoch_ = context_.now - Ticks(stamp);
+  }
+  // From a saved record, whose stamp may be another router's.
+  void resume_above(Stamp stamp) {
+    if (limit_.allows(context_.now, now(), stamp)) resume(stamp);
   }
 
  private:
   static constexpr Duration kWorthCorrecting = 1s;
+  // Two years above what a new router takes from another, and two below the end.
+  static constexpr Stamp kMostFromADisk = 0xe000'0000;
 
   // An era that was this router's alone is only on its own disk, which is dated again.
   void enter(Reading first) {
@@ -126,6 +136,7 @@ class Clock {
   const Context& context_;
   Time epoch_;
   Era era_;
+  JumpLimit limit_{Ticks(1)};
   bool shared_ = false;  // another router has been heard in this era
   bool used_ = false;
   std::vector<FormerEra> former_;  // in order; at most kMaxFormerEras

@@ -1,5 +1,7 @@
 #include "table/table.hpp"
 
+#include <fmt/format.h>
+
 #include <utility>
 
 #include "base/chore.hpp"
@@ -27,6 +29,9 @@ constexpr Duration kTimeToRepeat = 1min;
 constexpr Duration kSupersededLocationLife = 4s;
 // So one this young is passed on in any case. Ages are kept in whole seconds, and stamps in ticks.
 constexpr Stamp kFreshTicks = (kSupersededLocationLife - 1s) / Ticks(1) - 1;
+
+// A location comes with its sender's clock, so only one that this router does not follow leads by so much.
+constexpr Duration kMostLead = 1h;
 
 bool is_fresh(Stamp version, Stamp now) { return now - version <= kFreshTicks; }
 
@@ -107,7 +112,7 @@ void Table::resume(std::span<const Claim> disk, const SavedClocks& saved) {
   clock_.resume(saved.stamp);
   // A loan keeps its borrower in place of an ending's stamp.
   for (const Claim& record : disk)
-    clock_.resume(std::max(record.renewed, record.state == Claim::State::lent ? 0 : record.ended_at));
+    clock_.resume_above(std::max(record.renewed, record.state == Claim::State::lent ? 0 : record.ended_at));
   // A record has no more left than its disk says, so its era has come at least that near to its deadline.
   for (const Claim& record : disk) {
     if (record.recalled())
@@ -259,7 +264,8 @@ void Table::append(const Move& move) {
 bool Table::admit(Claim& record) {
   clock_.on_used();
   record = dated(record, clock_);
-  if (record.until <= context_.now) return false;
+  // A stamp past the end would spoil every message that carried it.
+  if (record.until <= context_.now || !plausible(record.renewed)) return false;
   record.until = std::chrono::ceil<std::chrono::milliseconds>(record.until);  // so that it can be packed
   return true;
 }
@@ -297,6 +303,13 @@ void Table::add(LogId log, Mark seq, Claim record) {
 void Table::merge(const Move& move) {
   const Location before = location(move.address);
   if (move.is(before)) return;
+  // It would never grow old, and might leave no higher version for the phone's next move.
+  if (clock_.since(move.version) < -kMostLead) {
+    return context_.problem(
+        "clock_ahead", fmt::format("the clock of router {:06x} is far ahead of this one's, so its phones "
+                                   "get no packets; empty the state_dir of whichever is the odd one",
+                                   id_of_(move.anchor).hardware()));
+  }
   if (!beats(move, before)) return observer_.on_outdated(move, before);
   Location after{.version = move.version, .anchor = move.anchor, .phone = move.phone, .learnt = uptime()};
   after.retired = abandoned(move.address, after);
@@ -374,6 +387,7 @@ Move Table::publish_location(Ipv4 address, Stamp above, Duration age, PhoneTag p
   const LogId log{kSelf, kLocations};
   // A sleeper may have been seen long ago, but its location must not be retired as it arrives.
   age = std::min<Duration>(age, context_.settings.lease / 2);
+  above = std::min(above, clock_.ago(-kMostLead / 2));
   const Stamp version = std::max({clock_.ago(age), above + 1, location(address).version + 1});
   const Move move{address, version, kSelf, mark(log) + 1, phone};
   append(move);
