@@ -7,6 +7,7 @@
 #include "daemon/preflight.hpp"
 #include "daemon/reload.hpp"
 #include "daemon/run_files.hpp"
+#include "upgrade/releases.hpp"
 
 namespace {
 
@@ -85,6 +86,7 @@ int run_daemon(const shell::Hold& hold, const std::optional<shell::Slots>& slots
   bool never_started = false;
   try {
     become_chosen_program(hold, slots, argv);
+    shell::name_this_release();
     os::queue_log();
     // An update's start has been counted by the installed program.
     if (const std::optional<shell::Trial> trial = trial_in(hold, std::nullopt)) {
@@ -176,6 +178,7 @@ int main(int argc, char** argv) try {
   Action action = serve;
   bool understood = true;
   for (int letter = 0; (letter = getopt_long(argc, argv, "c:h", options.data(), nullptr)) != -1;) {
+    if (letter == 'v') shell::refuse_daemon_that_cannot_mix();
     if (letter == 'h' || letter == 'v') {
       std::fputs(letter == 'h' ? kUsage : "tidemeshd " TIDEMESH_VERSION "\n", stdout);
       return 0;

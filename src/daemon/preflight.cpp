@@ -7,9 +7,11 @@
 #include "admin/terms.hpp"
 #include "daemon/set_up_check.hpp"
 #include "linux/io/faults.hpp"
+#include "linux/io/process.hpp"
 #include "linux/io/room.hpp"
 #include "linux/io/stream_server.hpp"
 #include "linux/mesh_socket.hpp"
+#include "upgrade/releases.hpp"
 #include "upgrade/service.hpp"
 #include "upgrade/slots.hpp"
 
@@ -168,6 +170,7 @@ void stage_change(const Hold& hold, const std::string& label) {
   const std::string& path = hold.installed_settings();
   check_label(label);
   if (!hold.held()) throw ConfigError("this router is not held; run --hold before you install a change");
+  refuse_switch_from(os::run({hold.program(), "--version"}, Hold::kLongestCheck).complaint);
   const std::string text = os::read_text_if_there(path);
   const Config fresh = read_and_warn(path, path);
   if (os::read_text(path) != text) throw ConfigError(path + " changed while it was being checked");

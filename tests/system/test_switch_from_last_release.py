@@ -16,8 +16,8 @@ import pytest
 from rig import BUILD, Network, Phone, Router, Transfer, holds_for, wait_for
 from rig.border import SERVER, SERVER6
 from rig.providers import Call, Providers, connect
-from rig.switching import restart_after_switch, start_as_it_is, tidemeshd
-from rig.updating import FAST, Desk, supervised, wait_for_steps
+from rig.switching import HELD, restart_after_switch, start_as_it_is, tidemeshd
+from rig.updating import FAST, UPDATED, Desk, progress, supervised, wait_for_steps
 from rig.waiting import repeating
 from saved_state import history, listed
 from test_babel_interop import routes_via_neighbour, start_babeld
@@ -275,3 +275,43 @@ def test_the_two_releases_stay_apart_and_both_work_with_babeld(net: Network) -> 
     for router in routers:
         counters = router.ctl("status")["counters"]
         assert not [name for name in counters if re.search("malformed|unknown", name) and counters[name]]
+
+
+@pytest.mark.parametrize("installed, bundled, tool", [(OLD, NEW, OLD), (OLD, NEW, NEW)],
+                         ids=["onward-by-old-tool", "onward"])
+def test_a_bundle_of_the_other_release_is_refused_with_the_reason(net: Network, desk: Desk, installed: Path,
+                                                                  bundled: Path, tool: Path) -> None:
+    lead, _ = routers = net.line(2, operator_key=desk.key, link_kbps=FAST)
+    for router in routers:
+        install(installed, router)
+    net.start(*routers)
+    give(lead, desk, "mistake", bundled, tool, PORTAL)
+    (trouble,) = wait_for("the refusal", lambda: list(progress(lead).get("troubles", [])))
+    assert "needs a switch" in trouble["reason"]
+    holds_for("both run on", lambda: all(router.daemon.running() for router in routers), 3)
+    assert not lead.ctl("captive", PEST)["captive"]
+
+    stage(bundled, "proper", *routers)
+    wait_for("both to be ready", lambda: all(row["staged"] for row in lead.ctl("routers")))
+    lead.ctl("switch", "proper", "--operator-key", str(desk.folder / "secret"))
+    restart_after_switch(*routers)
+    net.settle(*routers)
+    assert versions(*routers) == {version_of(bundled)}
+
+
+def test_no_switch_is_staged_from_a_release_before_0_5_1(net: Network) -> None:
+    router, _ = net.line(2)
+    net.start(router)
+    assert tidemeshd(router, "--hold") == ""
+    router.write(HELD, "#!/bin/sh\necho tidemeshd 0.5.0\n", 0o700)
+    assert "held on tidemeshd 0.5.0; bring the district to tidemeshd 0.5.1" in tidemeshd(router, "--stage", "a")
+    assert router.ctl("status")["staged"] is None
+
+
+def test_an_updates_program_refuses_a_launcher_before_0_5_1(net: Network) -> None:
+    """Such a launcher runs the program in the slot, and tells it nothing."""
+    router, _ = net.line(2)
+    (router.folder / UPDATED).parent.mkdir(parents=True)
+    router.program = [shutil.copy(NEW / "tidemeshd", router.folder / UPDATED)]
+    router.start()
+    assert router.daemon.wait() != 0 and "needs the package of 0.5.1 or later" in router.daemon.output()
