@@ -110,7 +110,8 @@ class Window {
 
   __attribute__((always_inline)) void on_accepted(__u64 now, Greeting peers, __u32 seq) {
     if (peers.scale == 0) shift_ = 0;
-    if (!peers.plain) phase_ = Phase::unknown;
+    // With a unit of over a segment, the window could shrink only by taking room back.
+    if (!peers.plain || 1 << shift_ > segment_) phase_ = Phase::unknown;
     if (phase_ != Phase::opening) return;
     phase_ = Phase::open;
     span_ = lesser(tick_of(now) - span_began_, kLongestTrip) + kClockStep;
@@ -137,8 +138,7 @@ class Window {
     __u64 bytes = __u64{field} << shift_;
     if (limit_ != 0) bytes = lesser(bytes, greater((limit_ + __u64{repeats_}) * segment_, ahead(edge_, ack)));
     const __u64 rounded = (bytes + (1 << shift_) - 1) >> shift_;
-    // If a unit is over a segment, keeping what the rounding adds would never let the window shrink.
-    edge_ += ahead(ack + bytes + ((rounded << shift_) - bytes) * is_below(1 << shift_, segment_), edge_);
+    edge_ += ahead(ack + (rounded << shift_), edge_);
     return rounded;
   }
 

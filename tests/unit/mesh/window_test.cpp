@@ -82,11 +82,7 @@ int retreats_of_a_slowed_window(uint8_t shift) {
 }
 
 TEST(Window, TakesBackNotEvenPartOfAUnitOfItsScale) {
-  for (uint8_t shift = 0; shift <= 10; ++shift) EXPECT_EQ(retreats_of_a_slowed_window(shift), 0) << +shift;
-}
-
-TEST(ExpectedToFail, AWindowWhoseUnitIsOverASegmentTakesNothingBack) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(retreats_of_a_slowed_window(12), 0), "retreats");
+  for (uint8_t shift = 0; shift <= 14; ++shift) EXPECT_EQ(retreats_of_a_slowed_window(shift), 0) << +shift;
 }
 
 TEST(Window, IsNotScaledIfThePeerDeclines) {
