@@ -7,6 +7,6 @@ With `br_netfilter`, a bridge runs that chain before its own interface gets the 
 
 **Fix.** The chain gives such a packet the priority `kPassedFirewall`, and `uplink_in` sets no latch on it. After a flush nothing gives that priority, so the border stays closed.
 
-**Cost.** One more rule for each packet at a border, not measured. On such an uplink a peer that speaks first can, by reading, still take a socket's public port.
+**Cost.** One more rule for each packet at a border, not measured. On such an uplink a peer that spoke first still took a socket's public port, until [that fix was widened](peer-speaks-first.md).
 
 **Test.** `test_an_uplink_that_is_a_bridge_works_and_stays_closed`.

@@ -10,6 +10,7 @@ constexpr uint8_t kTcp = 6;
 constexpr uint8_t kSyn = 0x02;
 constexpr uint8_t kReset = 0x04;
 constexpr uint8_t kAck = 0x10;
+constexpr uint16_t kDontFragment = 0x4000;
 constexpr size_t kIpv4Header = 20;
 constexpr size_t kIpv6Header = 40;
 // A busy uplink is not a dead one, and Linux puts this type of service in its first queue.
@@ -22,7 +23,8 @@ Buffer ip_packet(bool v4, const Prefix& from, const Prefix& to, uint8_t ttl, uin
                  Bytes payload) {
   Writer packet;
   if (v4) {
-    packet.u8(0x45).u8(kLowDelay).u16(kIpv4Header + payload.size()).u32(0).u8(ttl).u8(protocol).u16(0);
+    packet.u8(0x45).u8(kLowDelay).u16(kIpv4Header + payload.size()).u16(0).u16(kDontFragment);
+    packet.u8(ttl).u8(protocol).u16(0);
     packet.u32(from.ipv4().value).u32(to.ipv4().value);
     packet.patch(10, access::checksum({packet.bytes()}), 2);
   } else {
@@ -49,7 +51,12 @@ Buffer encode(const UplinkPing& ping) {
 Buffer encode(const UplinkKnock& knock) {
   Writer tcp;
   tcp.u16(knock.from_port).u16(knock.to_port).u32(knock.sequence).u32(0);
-  tcp.u8(0x50).u8(knock.reset ? kReset : kSyn).u16(0xffff).u32(0);
+  tcp.u8(knock.reset ? 0x50 : 0xa0).u8(knock.reset ? kReset : kSyn).u16(0xffff).u32(0);
+  if (!knock.reset) {
+    // Some networks take a SYN with no options for a scan, so it has Linux's.
+    tcp.u16(0x0204).u16(knock.to.v4 ? 1460 : 1440).u16(0x0402);   // the segment size, and SACK
+    tcp.u16(0x080a).u32(knock.sequence).u32(0).u32(0x0103'0307);  // a timestamp, and the window's scale
+  }
   // An IPv4 address is padded with zeros, which add nothing.
   tcp.patch(16,
             access::checksum(
@@ -58,7 +65,7 @@ Buffer encode(const UplinkKnock& knock) {
   return ip_packet(knock.to.v4, knock.from, knock.to, kUsualTtl, kTcp, tcp.bytes());
 }
 
-std::optional<UplinkKnock> read_answer_to_knock(Bytes packet) {
+std::optional<KnockAnswer> read_answer_to_knock(Bytes packet) {
   Reader reader(packet);
   const bool v4 = reader.u8() == 0x45;
   reader.take(v4 ? 8 : 5);
@@ -71,8 +78,9 @@ std::optional<UplinkKnock> read_answer_to_knock(Bytes packet) {
   back.from_port = reader.u16();
   reader.u32();
   back.sequence = reader.u32();
-  const bool acknowledges = (reader.u16() & kAck) != 0;
-  return reader.ok() && protocol == kTcp && acknowledges ? std::optional(back) : std::nullopt;
+  const uint16_t flags = reader.u16();
+  if (!reader.ok() || protocol != kTcp || (flags & kAck) == 0) return std::nullopt;
+  return KnockAnswer{(flags & (kSyn | kReset)) == kSyn, back};
 }
 
 std::optional<UplinkEcho> read_uplink_echo(Bytes packet) {

@@ -36,9 +36,14 @@ struct UplinkKnock {
   bool reset = false;
 };
 
+struct KnockAnswer {
+  bool accepted = false;
+  UplinkKnock reset;  // to send in return
+};
+
 Buffer encode(const UplinkKnock& knock);
-// For a segment that acknowledges something, gives the reset in return.
-std::optional<UplinkKnock> read_answer_to_knock(Bytes packet);
+// Nothing unless it is a segment that acknowledges something.
+std::optional<KnockAnswer> read_answer_to_knock(Bytes packet);
 
 Buffer encode(const UplinkPing& ping);
 // Nothing unless it is an answer to a ping.

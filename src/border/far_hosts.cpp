@@ -16,6 +16,10 @@ constexpr uint32_t kLongestTrip = 3;
 // Unanswered calls are weaker evidence, and a doubted border gets no more of them.
 constexpr uint32_t kLifeOfCalls = 200;
 constexpr uint32_t kDeath = 32;
+constexpr double kFading = 15.0 / 16;  // in each round
+
+// A provider that has closed the line still answers there in every host's name, to show its own page.
+constexpr bool may_be_intercepted(uint16_t port) { return port == 53 || port == 80; }
 
 }  // namespace
 
@@ -34,57 +38,76 @@ void FarHosts::note_calls(const Round& round) {
   }
   if (calls_->age_of_last < kLifeOfCalls) return;
   calls_.reset();
-  if (!dead() && std::ranges::none_of(hosts_, &Host::has_answered)) end_doubt();
+  if (!dead() && !knows_hosts()) end_doubt();
 }
 
 void FarHosts::end_doubt() {
   unanswered_ = servers_unanswered_ = 0;
+  knock_answered_ = false;
   servers_.reset();
+}
+
+bool FarHosts::most_get_through(const Round& round) {
+  balance_ = kFading * balance_ + 2.0 * round.accepted - round.syns;
+  return round.accepted != 0 && balance_ > 0;
 }
 
 std::vector<FarHosts::Ping> FarHosts::on_round(const Round& round) {
   for (uint32_t* wait : {&until_candidate_, &until_servers_, &rest_}) *wait -= *wait != 0 ? 1 : 0;
   note_calls(round);
-  if (round.got_through) calls_.reset();
-  const bool works = round.got_through || (round.heard && !calls_wait());
+  const bool got_through = most_get_through(round);
+  if (got_through) calls_.reset();
+  const bool works = got_through || (round.heard && !calls_wait());
   if (works || unanswered_ == kLongestDoubt) end_doubt();
   if (works || rest_ != 0 || (unanswered_ == 0 && !round.sent && !calls_wait())) return {};
   // One silent server weighs less than a stream.
   const bool has_servers = servers_ && servers_->ports.size() > (round.heard ? 1U : 0U);
-  if (!has_servers && std::ranges::none_of(hosts_, &Host::has_answered)) return {};
+  if (!has_servers && !knows_hosts()) return {};
   const auto is_due = [](uint32_t rounds) { return rounds <= kMisses || rounds % kBetweenLaterPings == 0; };
   std::vector<Ping> pings;
   if (has_servers && is_due(++servers_unanswered_)) {
     for (const auto& [address, port] : servers_.value().ports) pings.push_back({address, kMost, port});
   }
-  if (!is_due(++unanswered_)) return pings;
+  if (is_due(++unanswered_)) std::ranges::copy(ask_known(), std::back_inserter(pings));
+  return pings;
+}
+
+std::vector<FarHosts::Ping> FarHosts::ask_known() {
+  std::vector<Ping> pings;
   for (size_t place = 0; place < kMost; ++place) {
     if (!hosts_[place].has_answered) continue;
-    pings.push_back({hosts_[place].address, place});
+    pings.push_back({hosts_[place].address, place, hosts_[place].port});
     ++hosts_[place].misses;
   }
   return pings;
 }
 
+bool FarHosts::knows_hosts() const { return std::ranges::any_of(hosts_, &Host::has_answered); }
+
 bool FarHosts::wants_candidate() const { return until_candidate_ == 0; }
 
-std::optional<FarHosts::Ping> FarHosts::try_out(const Prefix& candidate) {
-  until_candidate_ = kBetweenCandidates;
+// None for a host that has one.
+std::optional<size_t> FarHosts::place_for(const Prefix& address) const {
   const auto is_good = [&](const Host& host) {
     return host.has_answered && (unanswered_ != 0 || host.misses < kMisses);
   };
-  const auto is_known = [&](const Host& host) { return is_good(host) && host.address == candidate; };
+  const auto is_known = [&](const Host& host) { return is_good(host) && host.address == address; };
   const auto free = std::ranges::find_if_not(hosts_, is_good);
   if (free == hosts_.end() || std::ranges::any_of(hosts_, is_known)) return std::nullopt;
-  *free = {candidate};
-  return Ping{candidate, static_cast<size_t>(free - hosts_.begin())};
+  return free - hosts_.begin();
+}
+
+std::optional<FarHosts::Ping> FarHosts::try_out(const Prefix& candidate) {
+  until_candidate_ = kBetweenCandidates;
+  const std::optional<size_t> place = place_for(candidate);
+  if (!place) return std::nullopt;
+  hosts_[*place] = {candidate};
+  return Ping{candidate, *place};
 }
 
 bool FarHosts::calls_wait() const { return calls_ && calls_->age > kLongestTrip; }
 
-bool FarHosts::suspects() const {
-  return std::ranges::any_of(hosts_, &Host::has_answered) ? unanswered_ >= kLongestTrip : calls_wait();
-}
+bool FarHosts::suspects() const { return knows_hosts() ? unanswered_ >= kLongestTrip : calls_wait(); }
 
 bool FarHosts::wants_servers() const { return suspects() && !servers_ && until_servers_ == 0; }
 
@@ -95,6 +118,24 @@ void FarHosts::on_servers(Servers servers) {
 
 void FarHosts::on_echo(size_t place) {
   if (place < kMost) hosts_[place] = {hosts_[place].address, true};
+  on_proof();
+}
+
+// A modem with no line may refuse in a server's name. That proves nothing, but it is no silence either.
+bool FarHosts::on_knock_answer(const Prefix& server, uint16_t port, bool accepted) {
+  if (!accepted || may_be_intercepted(port)) {
+    knock_answered_ = true;
+    servers_unanswered_ = std::min(servers_unanswered_, kBetweenLaterPings);
+    return false;
+  }
+  on_proof();
+  const auto known = std::ranges::find(hosts_, server, &Host::address);
+  const auto place = known != hosts_.end() ? known - hosts_.begin() : place_for(server);
+  if (place) hosts_[*place] = {server, true, 0, port};
+  return true;
+}
+
+void FarHosts::on_proof() {
   calls_.reset();
   end_doubt();
   rest_ = kRestAfterEcho;
@@ -104,12 +145,15 @@ bool FarHosts::unreachable() const {
   return unanswered_ > kMisses || (calls_ && calls_->age_of_witness > kMisses + kLongestTrip);
 }
 
-bool FarHosts::dead() const { return servers_ && servers_->conclusive && servers_unanswered_ > kDeath; }
+bool FarHosts::dead() const {
+  return servers_ && servers_->conclusive && servers_unanswered_ > kDeath &&
+         (knows_hosts() || knock_answered_);
+}
 
 FarHosts::Saved FarHosts::save() const {
   Saved saved;
   for (size_t place = 0; place < kMost; ++place) {
-    if (!hosts_[place].has_answered) continue;
+    if (!hosts_[place].has_answered || hosts_[place].port != 0) continue;
     saved.hosts.at(place) = hosts_[place].address;
     saved.unreachable = unreachable();
   }

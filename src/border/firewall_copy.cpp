@@ -10,9 +10,6 @@
 namespace tidemesh::os {
 namespace {
 
-// A saved `nft list ruleset` could not be loaded if it named a table that has an owner. The listing loses the
-// space, and so names another, which ends with the nft that loads it.
-constexpr char kCopyName[] = "tidemesh_copy ";
 constexpr const char* kDoing = "cannot keep the firewall safe from `nft flush ruleset`";
 
 // Every object names its table in this one.
@@ -52,7 +49,7 @@ class Transaction {
   }
 
   void add(nf_tables_msg_types message, Fields fields = {}) {
-    fields.add(kTable, bytes_of({kCopyName, sizeof kCopyName}));
+    fields.add(kTable, bytes_of({kFirewallCopy, sizeof kFirewallCopy}));
     append(Request(type_of(message), NLM_F_CREATE | NLM_F_APPEND, kInet), fields.all);
   }
 

@@ -299,9 +299,10 @@ void Chains::own_errors() {
       to_string(settings_.pool.ipv4), to_string(kBesidePool), to_string(settings_.pool.gateway()));
 }
 
-// The first NAT that takes a connection keeps it, so this comes after the operator's own.
+// The first NAT that takes a connection keeps it, so this comes after the operator's own. A plain
+// masquerade, such as OpenWrt's, would choose as this does, and forget it all when the uplink blinks.
 void Chains::translate() {
-  rule("type nat hook postrouting priority srcnat + 90");
+  rule("type nat hook postrouting priority srcnat {0} 90", surroundings_.only_masquerades ? "-" : "+");
   if (policy_.nat) rule("iifname {hub} oifname {uplink} meta nfproto ipv4 goto public_address");
   // No provider routes these.
   rule("ip saddr {0} oifname {uplink} goto public_address", to_string(kBesidePool));

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "border/old_questions.hpp"
 #include "linux/io/faults.hpp"
 #include "linux/kernel/tracked_flows.hpp"
 
@@ -48,7 +49,8 @@ void Tracking::configure(const Settings& settings) {
   quiet_ = settings.tentative_lease() / 2;
 }
 
-void Tracking::set_public_addresses(Time now, const std::set<Prefix>& addresses, bool replaced) {
+void Tracking::set_public_addresses(Time now, const std::set<Prefix>& addresses,
+                                    const std::function<bool(Ipv4)>& is_replaced) {
   auto& known = saved_.public_addresses;
   for (const Prefix& each : addresses) {
     auto* free = std::ranges::find(known, Ipv4{});
@@ -57,6 +59,7 @@ void Tracking::set_public_addresses(Time now, const std::set<Prefix>& addresses,
     write_at(file_, 0, saved_);
   }
   lost_addresses_.clear();
+  awaits_address_ = false;
   for (size_t i = 0; i < known.size(); ++i) {
     const bool gone = known[i] != Ipv4{} && !addresses.contains(Prefix::of(known[i], 32));
     uint32_t& until = saved_.awaited_until[i];
@@ -64,8 +67,9 @@ void Tracking::set_public_addresses(Time now, const std::set<Prefix>& addresses,
       until = gone ? second_of(now + kAddressIsAwaited) : 0;
       write_at(file_, 0, saved_);
     }
+    awaits_address_ |= gone;
     // With no other address, the firewall may still give this one out.
-    if (gone && (replaced || (!addresses.empty() && second_of(now) >= until)))
+    if (gone && (is_replaced(known[i]) || (!addresses.empty() && second_of(now) >= until)))
       lost_addresses_.insert(known[i]);
   }
 }
@@ -147,6 +151,7 @@ void Tracking::look_through_table() {
     if (!Sysctls::exists(life)) return;
     *pause = std::max(Seconds(std::stoll(Sysctls().read(life)) / 3), Seconds(1));
     keep_half_closed(pool_, std::bind_front(&KernelFlows::is_half_closed, &forwarding_));
+    forget_old_questions();
   };
   worker_.start(mend, [this, pause](const std::string& error) {
     next_mending_ = os::now() + *pause;

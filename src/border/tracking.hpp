@@ -19,8 +19,10 @@ class Tracking {
 
   void on_event(const Event& event);
   void configure(const Settings& settings);
-  // Any other may come back for a while, unless a new one has `replaced` it.
-  void set_public_addresses(Time now, const std::set<Prefix>& addresses, bool replaced);
+  // Any other may come back for a while, unless a new one has replaced it.
+  void set_public_addresses(Time now, const std::set<Prefix>& addresses,
+                            const std::function<bool(Ipv4)>& is_replaced);
+  bool awaits_address() const { return awaits_address_; }
   bool has_translated_to(Ipv4 address) const {
     return std::ranges::count(saved_.public_addresses, address) != 0;
   }
@@ -70,8 +72,9 @@ class Tracking {
   Duration lease_{};
   Duration quiet_{};               // a phone that has left has been silent for longer when its lease ends
   std::set<Ipv4> lost_addresses_;  // of those in `saved_`
-  bool ready_ = false;             // until then, the table may lack an address's winner
-  std::map<Ipv4, bool> in_doubt_;  // and whether a phone has been seen with it; the pool bounds it
+  bool awaits_address_ = false;
+  bool ready_ = false;                     // until then, the table may lack an address's winner
+  std::map<Ipv4, bool> in_doubt_;          // and whether a phone has been seen with it; the pool bounds it
   std::map<Ipv4, Holder> changing_hands_;  // to these, or to nobody; bpf::kWithheld at most
   bool awaited_ = false;                   // by one of those
   Overdue overdue_{forwarding_};

@@ -23,7 +23,9 @@ Uplink::Uplink(EventLoop& loop, std::string name, Kernel& kernel, const std::str
       programs_(kernel.programs),
       on_change_(std::move(on_change)),
       firewall_(loop),
-      probe_(loop, kernel.pool, [this](const UplinkProbe::Echo& echo) { on_answer(echo); }),
+      probe_(
+          loop, kernel.pool, [this](const UplinkProbe::Echo& echo) { on_answer(echo); },
+          std::bind_front(&Uplink::on_knock_answer, this)),
       tracking_(loop, kernel, path),
       worker_(loop) {
   for (const Prefix& source : check_sources(kernel.pool)) families_.push_back({source});
@@ -131,16 +133,19 @@ Time Uplink::poll(Time now) {
     }
     due = std::min(due, family.due);
   }
-  tracking_.set_public_addresses(now, surroundings_.uplink_addresses, has_new_address());
+  tracking_.set_public_addresses(now, surroundings_.uplink_addresses,
+                                 std::bind_front(&Uplink::is_replaced, this));
   tell();
   return due;
 }
 
-// A private one may be only for the modem's page, so the uplink must work with it.
-bool Uplink::has_new_address() const {
-  return std::ranges::any_of(successors_, [&](const Prefix& each) {
-    return !is_private(each) || families_.front().proved > readdressed_ + 1s;
-  });
+// A private address may be only for the modem's page, so the uplink must work with it. A modem that has lost
+// its line leases one and answers pings, so a public address yields only once the internet has answered.
+bool Uplink::is_replaced(Ipv4 former) const {
+  const Family& family = families_.front();
+  const Time proved = is_private(Prefix::of(former, 32)) ? family.proved : family.far_host_answered;
+  return std::ranges::any_of(
+      successors_, [&](const Prefix& each) { return !is_private(each) || proved > readdressed_ + 1s; });
 }
 
 // With only the exits that the firewall lets phones take.
@@ -206,14 +211,17 @@ void Uplink::check_beyond_gateway(Family& family, const RouteOut& route) {
   const bool named = std::ranges::count(check_.targets, v4, &Prefix::v4) != 0;
   const bpf::Calls before = std::exchange(family.calls, tables.calls[v4 ? 1 : 0]);
   FarHosts::Round round{.sent = std::exchange(family.bytes_out, tables.bytes_out) != tables.bytes_out,
-                        .got_through = family.calls.answers != before.answers,
+                        .syns = family.calls.count - before.count,
+                        .accepted = family.calls.answers - before.answers,
                         .heard = family.quiet == 0 && family.subjects.front().answered == family.round,
                         .gateway_fails = family.subjects.front().verdict.misses_echoes()};
-  for (uint32_t back = std::min(family.calls.count - before.count, bpf::Calls::kKept); back > 0; --back) {
+  for (uint32_t back = std::min(round.syns, bpf::Calls::kKept); back > 0; --back) {
     const auto& call = family.calls.last[(family.calls.count - back) % bpf::Calls::kKept];
     round.calls.push_back({call.phone, call.server});
   }
   std::vector pings = far_hosts.on_round(round);
+  if (v4 && pings.empty() && tracking_.awaits_address() && !successors_.empty())
+    pings = far_hosts.ask_known();
   const bool tries = (round.sent || far_hosts.unreachable()) && far_hosts.wants_candidate();
   if (const auto candidate = tries ? lately_called(family, route) : std::nullopt) {
     if (const auto ping = far_hosts.try_out(*candidate)) pings.push_back(*ping);
@@ -274,7 +282,10 @@ bool Uplink::ping(const Family& family, const RouteOut& route, uint16_t subject)
 
 void Uplink::on_answer(const UplinkProbe::Echo& echo) {
   Family& family = echo.v4 ? families_.front() : families_.back();
-  if (echo.subject >= kFirstFarHost) family.far_hosts.on_echo(echo.subject - kFirstFarHost);
+  if (echo.subject >= kFirstFarHost) {
+    family.far_hosts.on_echo(echo.subject - kFirstFarHost);
+    family.far_host_answered = now();
+  }
   if (echo.subject >= family.subjects.size()) return;
   tracking_.note_answer(echo.v4);
   family.proved = now();
@@ -284,6 +295,11 @@ void Uplink::on_answer(const UplinkProbe::Echo& echo) {
   if (age < missed) subject.answered = echo.round;
   age < missed ? subject.verdict.on_echo() : subject.verdict.on_late_echo();
   tell();
+}
+
+void Uplink::on_knock_answer(const Prefix& server, uint16_t port, bool accepted) {
+  Family& family = server.v4 ? families_.front() : families_.back();
+  if (family.far_hosts.on_knock_answer(server, port, accepted)) family.far_host_answered = now();
 }
 
 void Uplink::note(Family& family, std::string_view text) const {

@@ -65,6 +65,7 @@ class Uplink {
     bpf::Calls calls{};
     Time due;
     Time proved;
+    Time far_host_answered;
   };
 
   RouteOut find_route(Family& family);
@@ -75,8 +76,9 @@ class Uplink {
   // False if there is nothing to ping.
   bool ping(const Family& family, const RouteOut& route, uint16_t subject);
   void on_answer(const UplinkProbe::Echo& echo);
+  void on_knock_answer(const Prefix& server, uint16_t port, bool accepted);
   void note(Family& family, std::string_view text) const;
-  bool has_new_address() const;
+  bool is_replaced(Ipv4 former) const;
   void tell();
   void update_firewall();
   void list_ipv6_borders();

@@ -1,6 +1,7 @@
 #include "border/uplink_probe.hpp"
 
 #include <linux/if_packet.h>
+#include <linux/pkt_sched.h>
 #include <sys/random.h>
 
 #include "access/wire.hpp"
@@ -26,11 +27,15 @@ std::vector<Prefix> check_sources(const Pool& pool) {
   return sources;
 }
 
-UplinkProbe::UplinkProbe(EventLoop& loop, const Pool& pool, std::function<void(const Echo&)> on_answer)
-    : sources_(check_sources(pool)), on_answer_(std::move(on_answer)), socket_(AF_PACKET, SOCK_DGRAM) {
+UplinkProbe::UplinkProbe(EventLoop& loop, const Pool& pool, std::function<void(const Echo&)> on_answer,
+                         OnKnockAnswer on_knock_answer)
+    : sources_(check_sources(pool)),
+      on_answer_(std::move(on_answer)),
+      on_knock_answer_(std::move(on_knock_answer)),
+      socket_(AF_PACKET, SOCK_DGRAM) {
   check(getrandom(&secret_, sizeof secret_, 0), "cannot get random bytes");
   check(getrandom(&identifier_, sizeof identifier_, 0), "cannot get random bytes");
-  set_option(socket_.fd(), SOL_SOCKET, SO_PRIORITY, bpf::kCheckPriority);
+  set_option(socket_.fd(), SOL_SOCKET, SO_PRIORITY, TC_PRIO_INTERACTIVE);
   loop.watch(socket_.fd(),
              [this] { socket_.receive([this](const Datagram& packet) { on_packet(packet.bytes); }); });
 }
@@ -74,10 +79,11 @@ void UplinkProbe::send(bool v4, Bytes packet) {
 
 void UplinkProbe::on_packet(Bytes packet) {
   if (const auto echo = admin::read_uplink_echo(packet); echo && echo->secret == secret_) on_answer_(*echo);
-  const auto reset = admin::read_answer_to_knock(packet);
-  if (!reset || reset->sequence != static_cast<uint32_t>(secret_ + 1)) return;
-  send(reset->to.v4, encode(*reset));
-  on_answer_({reset->to.v4, kKnocked});
+  const auto answer = admin::read_answer_to_knock(packet);
+  if (!answer || answer->reset.sequence != static_cast<uint32_t>(secret_ + 1)) return;
+  const auto& [accepted, reset] = *answer;
+  if (accepted) send(reset.to.v4, encode(reset));
+  on_knock_answer_(reset.to, reset.to_port, accepted);
 }
 
 }  // namespace tidemesh::os

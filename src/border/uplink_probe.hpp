@@ -20,8 +20,10 @@ constexpr uint64_t next_hop_tag(size_t far) { return 0x7469'6465'6d73'6801 + far
 class UplinkProbe {
  public:
   using Echo = admin::UplinkEcho;  // its secret is filled in and checked here
+  using OnKnockAnswer = std::function<void(const Prefix& server, uint16_t port, bool accepted)>;
 
-  UplinkProbe(EventLoop& loop, const Pool& pool, std::function<void(const Echo&)> on_answer);
+  UplinkProbe(EventLoop& loop, const Pool& pool, std::function<void(const Echo&)> on_answer,
+              OnKnockAnswer on_knock_answer);
 
   void set_hub(const Link* hub);
   int hub() const { return hub_; }
@@ -29,8 +31,6 @@ class UplinkProbe {
   // Pings the gateway of the route to that one of far_away(). The gateway's own address would not do: its
   // route is another, and it may be link-local or a phone's.
   void ping_next_hop(size_t far, const Echo& echo);
-  // Its answer is an echo with this subject.
-  static constexpr uint16_t kKnocked = 0xffff;
   void knock(const Prefix& server, uint16_t port);
 
  private:
@@ -41,6 +41,7 @@ class UplinkProbe {
 
   const std::vector<Prefix> sources_;
   const std::function<void(const Echo&)> on_answer_;
+  const OnKnockAnswer on_knock_answer_;
   DatagramSocket socket_;
   uint64_t secret_ = 0;
   uint16_t identifier_ = 0;

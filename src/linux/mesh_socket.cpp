@@ -3,11 +3,11 @@
 #include <linux/filter.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
+#include <linux/pkt_sched.h>
 #include <netinet/ip.h>
 
 #include "access/wire.hpp"
 #include "babel/wire.hpp"
-#include "linux/bpf/checks.hpp"
 #include "linux/io/faults.hpp"
 
 namespace tidemesh::os {
@@ -61,10 +61,10 @@ MeshSocket::MeshSocket(DatagramSocket& socket, EventLoop& loop, Netlink& netlink
     set_option(fd, IPPROTO_IPV6, IPV6_MULTICAST_LOOP, 0);
     set_option(fd, IPPROTO_IPV6, IPV6_UNICAST_HOPS, 1);
     set_option(fd, IPPROTO_IPV6, IPV6_TCLASS, each == &routine_ ? kRoutineTrafficClass : IPTOS_CLASS_CS6);
-    set_option(fd, SOL_SOCKET, SO_PRIORITY, bpf::kBabelPriority);
+    set_option(fd, SOL_SOCKET, SO_PRIORITY, TC_PRIO_CONTROL);
     accept_only(fd, each == &routine_ ? Urgency::routine : Urgency::urgent);
   }
-  set_option(frames_.fd(), SOL_SOCKET, SO_PRIORITY, bpf::kBabelPriority);
+  set_option(frames_.fd(), SOL_SOCKET, SO_PRIORITY, TC_PRIO_CONTROL);
   check(bind_to(routine_.fd(), babel_at({})), "cannot share UDP port 6696");
   // Multicast is offered to both sockets, and unicast to the one that this picks: the first.
   attach_filter(routine_.fd(), SO_ATTACH_REUSEPORT_CBPF, {BPF_STMT(BPF_RET | BPF_K, 0)});

@@ -6,8 +6,8 @@
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace tidemesh;
   // A reset draws no other.
-  if (const auto reset = admin::read_answer_to_knock({data, size}))
-    assert(!admin::read_answer_to_knock(encode(*reset)));
+  if (const auto answer = admin::read_answer_to_knock({data, size}))
+    assert(!admin::read_answer_to_knock(encode(answer->reset)));
   const std::optional<admin::UplinkEcho> echo = admin::read_uplink_echo({data, size});
   if (!echo) return 0;
   // A ping is no answer until its type is changed, and then it gives the same again.

@@ -276,3 +276,14 @@ def test_rules_for_a_routers_own_packets_are_no_fault(net: Network) -> None:
            "-6 rule add iif br-guest unreachable priority 4200000000")  # netifd's
     online_phone(net, border, lamp)
     assert border.ctl("status")["faults"] == lamp.ctl("status")["faults"] == []
+
+
+@pytest.mark.parametrize("interface", ["default", "wan0"])
+def test_ipv6_passes_a_border_that_drops_unicast_in_multicast_frames(net: Network, interface: str) -> None:
+    server, border, lamp = district(net)
+    border.sysctl(f"net.ipv6.conf.{interface}.drop_unicast_in_l2_multicast", 1)
+    online_phone(net, border, lamp)
+    own = "2001:db8:ffff::1"
+    assert source_seen(server, border, own)
+    ip(server, f"neighbour replace {own} lladdr ff:ff:ff:ff:ff:ff dev eth0")
+    assert not source_seen(server, border, own)

@@ -2,11 +2,12 @@
 
 import contextlib
 import select
+import socket
 from pathlib import Path
 
 import pytest
 
-from rig import Network, Phone, holds_for, wait_for
+from rig import Network, Node, Phone, holds_for, wait_for
 from rig.border import SECOND_GATEWAY as MODEM, SERVER, wait_for_state
 from rig.open_bug import open_bug, the_bug
 from rig.providers import Call, Providers, connect, family_of
@@ -17,13 +18,20 @@ from test_border_firewall import online_phone, wait_for_fault
 from test_guards_fail_closed import district
 
 
-def calling(phone: Phone, address: str) -> "contextlib.AbstractContextManager[None]":
+def calling(phone: Phone, address: str, port: int = 443) -> "contextlib.AbstractContextManager[None]":
     def call() -> None:
         with phone.socket(family_of(address)) as near:
             near.settimeout(0.2)
-            near.connect_ex((address, 443))
+            near.connect_ex((address, port))
 
     return repeating(call, 0.1)
+
+
+def wait_until_it_is_a_far_host(server: Node, phone: Phone, host: str) -> None:
+    server.nft("table ip pings { chain out { type filter hook output priority 0; "
+               f"ip saddr {host} icmp type echo-reply counter; }}; }}")
+    with calling(phone, host):
+        wait_for("the border to ping it", lambda: "packets 0 " not in server.run("nft list table ip pings"))
 
 
 def test_a_dead_line_is_doubted_and_a_dead_host_is_not(net: Network) -> None:
@@ -153,6 +161,7 @@ def lose_line_under_a_call(net: Network, peer: str, at_last: contextlib.Abstract
     hosts = [WEB, "203.0.113.81"]
     ip(server, *[f"address add {each} dev lo" for each in {*hosts, peer}])
     phone = online_phone(net, border, lamp)
+    wait_until_it_is_a_far_host(server, phone, WEB)
     with contextlib.ExitStack() as stack:
         for end in [end for host in hosts for end in connect(server, host, phone)]:
             stack.enter_context(end)
@@ -186,3 +195,43 @@ def test_a_stream_that_still_comes_in_does_not_prove_a_deaf_provider(net: Networ
             server.nft("table ip line { chain in { type filter hook prerouting priority 0; drop; }; }")
             with calling(phone, SERVER):
                 wait_for_state(border, "doubtful")
+
+
+def listen(server: Node, port: int) -> socket.socket:
+    listener = server.socket()
+    listener.bind(("", port))
+    listener.listen(4096)
+    return listener
+
+
+@pytest.mark.parametrize("closing", ["tcp dport != 80 drop", "reject with tcp reset"], ids=["page", "reset"])
+def test_a_provider_that_answers_in_others_names_is_doubted(net: Network, closing: str) -> None:
+    server, border, lamp = district(net)
+    hosts = [f"203.0.113.{number}" for number in range(80, 88)]
+    ip(server, *[f"address add {each} dev lo" for each in hosts])
+    phone = online_phone(net, border, lamp)
+    wait_until_it_is_a_far_host(server, phone, WEB)
+    with listen(server, 443), listen(server, 80), calling(phone, WEB, 80), contextlib.ExitStack() as pages:
+        for host in hosts:
+            pages.enter_context(calling(phone, host))
+        holds_for("the uplink works", lambda: border.ctl("status")["uplink_state"] == "working", 1)
+        server.nft("table ip line { chain in { type filter hook input priority 0; ip daddr != 203.0.113.0/24 "
+                   f"accept; {closing}; meta l4proto 1 drop; }}; }}")
+        wait_for_state(border, "doubtful")
+        holds_for("the doubt lasts", lambda: border.ctl("status")["uplink_state"] == "doubtful", 3)
+        server.nft("delete table ip line")
+        wait_for_state(border)
+
+
+def test_servers_that_drop_pings_and_bare_syns_prove_a_good_line(net: Network) -> None:
+    server, border, lamp = district(net)
+    hosts = [WEB, "203.0.113.81"]
+    ip(server, *[f"address add {each} dev lo" for each in hosts])
+    server.nft("table ip hosts { chain in { type filter hook input priority 0; ip daddr != 203.0.113.0/24 "
+               "accept; meta l4proto 1 drop; tcp flags == syn tcp option maxseg missing drop; }; }")
+    phone = online_phone(net, border, lamp)
+    with listen(server, 5223), phone.socket() as first, phone.socket() as second:
+        for near, host in zip([first, second], hosts):
+            near.connect((host, 5223))
+        with calling(phone, "203.0.113.99"):
+            holds_for("the uplink works", lambda: border.ctl("status")["uplink_state"] == "working", 5)

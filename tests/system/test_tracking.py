@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import itertools
 import socket
 import time
 from pathlib import Path
@@ -11,21 +12,28 @@ import pytest
 
 from rig import Capture, Network, Node, Phone, Router, holds_for, wait_for
 from rig.border import SERVER, SERVER6, wait_for_state
-from rig.providers import Call, connect
+from rig.providers import DNS_QUERY, Call, connect, family_of
 from rig.waiting import repeating
 from test_beside_other_settings import ip
 from test_border import PUBLIC
 from test_border_firewall import on_both_kernels, online_phone, source_seen
 from test_guards_fail_closed import district, heard
 from test_guards_without_daemon import bridge_uplink
+from test_line_behind_a_modem import wait_until_it_is_a_far_host
 
 WEB = "203.0.113.80"
+OPENWRTS_NAT = ("table inet fw4 { chain srcnat { type nat hook postrouting priority srcnat;"
+                " oifname wan0 meta nfproto ipv4 masquerade; }; }")
 DEAF_TO_TCP = "table inet deaf { chain in { type filter hook input priority 0; meta l4proto 6 drop; }; }"
 
 
-@pytest.mark.parametrize("second", ["", "192.168.100.2", "192.0.2.7"])
-def test_a_connection_outlasts_the_loss_and_return_of_the_uplinks_address(net: Network, second: str) -> None:
+@pytest.mark.parametrize("second, masquerades", [("", False), ("192.168.100.2", False), ("192.0.2.7", False),
+                                                 ("", True)])
+def test_a_connection_outlasts_the_loss_and_return_of_the_uplinks_address(
+        net: Network, second: str, masquerades: bool) -> None:
     server, border, lamp = district(net)
+    if masquerades:
+        border.nft(OPENWRTS_NAT)
     ip(server, f"address add {WEB} dev lo")
     configure = [f"address add {PUBLIC}/24 dev wan0", f"route add default via {SERVER}"]
     another = [f"address replace {second}/24 dev wan0"] * bool(second)
@@ -44,6 +52,42 @@ def test_a_connection_outlasts_the_loss_and_return_of_the_uplinks_address(net: N
         holds_for("IPv4 is down", lambda: border.ctl("status")["uplink_state"] != "working", 0.5)
         ip(border, *configure)
         wait_for_state(border)
+        far.send(b"news")
+        assert near.recv(9) == b"news"
+
+
+def test_the_operators_choice_of_address_holds_beside_a_masquerade(net: Network) -> None:
+    server, border, lamp = district(net)
+    ip(server, f"route add 192.0.2.16 via {PUBLIC}")
+    border.nft(OPENWRTS_NAT)
+    phone = online_phone(net, border, lamp)
+    border.nft("insert rule inet fw4 srcnat oifname wan0 snat ip to 192.0.2.16")
+    wait_for("that address", lambda: source_seen(phone, server, SERVER) == "192.0.2.16")
+
+
+@pytest.mark.parametrize("has_line", [False, True], ids=["modem", "carrier"])
+def test_a_private_address_replaces_a_public_one_only_if_far_hosts_answer(net: Network, has_line: bool) -> None:
+    server, border, lamp = district(net)
+    ip(server, f"address add {WEB} dev lo", "address add 192.168.100.1/24 dev eth0")
+    phone = online_phone(net, border, lamp)
+    wait_until_it_is_a_far_host(server, phone, WEB)
+    near, far = connect(server, WEB, phone)
+    with near, far:
+        if not has_line:
+            server.nft("table ip modem { chain in { type filter hook input priority 0; "
+                       "ip saddr 192.168.100.10 ip daddr != 192.168.100.1 drop; }; }")
+        ip(border, "-4 address flush dev wan0", "address add 192.168.100.10/24 dev wan0",
+           "route add default via 192.168.100.1")
+        if has_line:
+            near.send(b"still there?")
+            with pytest.raises(ConnectionResetError):
+                near.recv(9)
+            return
+        wait_for("the modem's address", lambda: "192.168.100.10" in border.run("nft list ruleset"))
+        holds_for("the connection is idle", lambda: not heard(near, 0), 4)
+        ip(border, "-4 address flush dev wan0", f"address add {PUBLIC} peer {SERVER} dev wan0",
+           f"route add default via {SERVER}")
+        phone.wait_to_ping(WEB)
         far.send(b"news")
         assert near.recv(9) == b"news"
 
@@ -309,8 +353,9 @@ def test_one_phone_cannot_fill_a_borders_table_of_connections(net: Network) -> N
 
 
 @on_both_kernels
-@pytest.mark.parametrize("br_netfilter, size", [(None, 5), (0, 5), (1, 5), (None, 2000)],
-                         ids=["cable", "bridge", "filtering-bridge", "fragments"])
+@pytest.mark.parametrize("br_netfilter, size", [(None, 5), (0, 5), (1, 5), (None, 2000), (0, 2000), (1, 2000)],
+                         ids=["cable", "bridge", "filtering-bridge", "fragments", "bridged-fragments",
+                              "filtered-fragments"])
 def test_a_socket_keeps_its_public_port_when_its_peer_speaks_first(
         net: Network, kernel: str, br_netfilter: int | None, size: int) -> None:
     server, border, lamp = district(net)
@@ -365,3 +410,25 @@ def test_tracking_is_set_as_the_firewall_needs_it(net: Network) -> None:
     assert setting(border, "tcp_loose") == 1
     for state in ["close_wait", "max_retrans", "unacknowledged"]:
         assert setting(border, f"tcp_timeout_{state}") == 7200
+    for kind in ["timeout", "timeout_stream"]:
+        assert setting(border, f"udp_{kind}") == 180
+
+
+@pytest.mark.long
+def test_a_quiet_udp_flow_outlasts_linuxs_half_minute_and_a_question_does_not(net: Network) -> None:
+    server, border, lamp = district(net)
+    border.sysctl("net.netfilter.nf_conntrack_tcp_timeout_time_wait", 9)  # so that it looks every 3 s
+    phone = online_phone(net, border, lamp)
+    with contextlib.ExitStack() as sockets:
+        flows = []
+        for address, port in itertools.product([SERVER, SERVER6], [4500, 53]):
+            near, far = (sockets.enter_context(node.socket(family_of(address), socket.SOCK_DGRAM))
+                         for node in [phone, server])
+            far.bind((address, port))
+            wait_for("the flow", lambda: near.sendto(DNS_QUERY, (address, port)) and heard(far, 1))
+            far.connect(far.recvfrom(99)[1])
+            flows.append((near, far, port))
+        time.sleep(33)
+        for near, far, port in flows:
+            far.send(b"ring")
+            assert heard(near, 2) == (port != 53)

@@ -144,14 +144,12 @@ INLINE void count_answer(__sk_buff* frame, const Packet& packet) {
     time_handshake(packet.source.words[3], fingerprint_of_answer(frame, packet), true);
   if (packet.is_icmp_error(frame) || !is_internet(reach_of(packet.source))) return;
   __sync_fetch_and_add(packet.v6 ? &tables.replies[0] : &tables.replies[1], 1);
-  const Role role = role_of_answer(frame, packet);
-  if (role == Role::opening || role == Role::closing) ++calls_of(packet).answers;
+  if (role_of_answer(frame, packet) == Role::opening) ++calls_of(packet).answers;
 }
 
 // A check goes to the kernel as a phone's packet would, and its answer to the daemon.
 INLINE int turn_check_round(__sk_buff* frame, bool answer) {
   if (answer) store(frame, 2 * ETH_ALEN, swapped(kCheckAnswer));
-  if (!answer) heed_check(frame);
   return helper<BPF_FUNC_redirect>(tables.hub, __u64{BPF_F_INGRESS});
 }
 

@@ -11,11 +11,6 @@ inline constexpr __u32 kCheckSource = 0;
 // An answer is given this EtherType, which IEEE 802 keeps for local use, so that the daemon's socket need
 // not look at phones' packets.
 inline constexpr __u16 kCheckAnswer = 0x88b5;
-// The priority of a check from a daemon whose firewall does its part in linux/bpf/latch.hpp.
-inline constexpr __u32 kCheckPriority = 6;
-// That of its Babel packets. Queues read only the low four bits, which are 0.5.0's TC_PRIO_CONTROL.
-inline constexpr __u32 kFormerBabelPriority = 7;
-inline constexpr __u32 kBabelPriority = kFormerBabelPriority + 16;
 // The priority that the firewall gives a packet for the hub, once it has let it pass.
 inline constexpr __u32 kPassedFirewall = 0x74696465;
 // That which uplink_in gives a datagram for a port of the border's on which nothing listens.

@@ -122,10 +122,7 @@ extern "C" SECTION("tc") int mesh_out(__sk_buff* frame) {
   const bool ethernet = is_ethernet(frame);
   const __u32 offset = ethernet ? ETH_HLEN : offset_in_tunnel(frame);
   if (is_of_a_vlan(frame) || !packet.read(frame, offset)) return kPass;
-  if (stays_on_link(packet)) {
-    heed_babel(frame, packet);
-    return kPass;
-  }
+  if (stays_on_link(packet)) return kPass;
   const __u32 sender = index_of(packet, packet.source);
   const __u32 receiver = index_of(packet, packet.destination);
   const __u32 phone = sender != kOutside ? sender : receiver;

@@ -70,9 +70,17 @@ INLINE int copy_bare_stray(__sk_buff* frame, Packet& packet, __u32 offset) {
   return helper<BPF_FUNC_redirect>(frame->ifindex, __u64{BPF_F_INGRESS});
 }
 
+// The latch needs drop_unicast_in_l2_multicast to be off, so this does that setting's work.
+INLINE bool is_ipv6_unicast(__sk_buff* frame) {
+  __u8 first = 0;
+  return frame->protocol == swapped<__u16>(ETH_P_IPV6) && tables.uplink_is_ethernet != 0 &&
+         load(frame, ETH_HLEN + __builtin_offsetof(ipv6hdr, daddr), first) && first != 0xff;
+}
+
 // An uplink may have no link-layer header, as PPP has none.
 extern "C" SECTION("tc") int uplink_in(__sk_buff* frame) {
-  if (frame->pkt_type != PACKET_HOST || is_of_a_vlan(frame)) return kPass;
+  if (frame->pkt_type == PACKET_OTHERHOST || is_of_a_vlan(frame)) return kPass;
+  if (frame->pkt_type != PACKET_HOST) return is_ipv6_unicast(frame) ? drop(not_routable) : kPass;
   // With br_netfilter, a bridge has run the firewall's first rules already, and they do not run again.
   const bool may_latch = priority_of(frame) != kPassedFirewall;
   if (frame->protocol != swapped<__u16>(ETH_P_IP) && frame->protocol != swapped<__u16>(ETH_P_IPV6))
@@ -112,7 +120,7 @@ VERIFIED_ONCE bool is_let_in(__u32 interface, __u32 to, bool passed_firewall) {
   if (interface == tables.access || medium_of(interface) != not_mesh) return true;
   if (tables.withheld != 0 && lookup<__u8>(&withheld, &to) != nullptr) return false;
   if (may_have_changed_hands(to)) return false;
-  if (passed_firewall || tables.unlatched != 0) return true;
+  if (passed_firewall) return true;
   if (interface == tables.uplink && (tables.latch_may_be_missed == 0 || tables.has_flowtable != 0))
     return true;
   for (const __u32 each : tables.inbound) {

@@ -81,7 +81,7 @@ INLINE int send_stray(__sk_buff* frame, Packet& packet, __u8 ttl) {
 }
 
 INLINE int take_stray(__sk_buff* frame, Packet& packet) {
-  if (tables.way_out != WayOut::open || tables.unlatched != 0 || !may_stray(packet)) return drop(no_route);
+  if (tables.way_out != WayOut::open || !may_stray(packet)) return drop(no_route);
   return unwrap(frame, packet) && restore_source(frame, packet) ? come_in_latched(frame) : drop(not_routable);
 }
 

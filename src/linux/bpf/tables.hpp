@@ -208,7 +208,6 @@ struct Tables {
   __u32 holders_reviewed;     // the second at which the daemon last did so
   __u32 withheld;             // how many addresses are
   __u32 has_flowtable;        // so answers may pass the firewall by
-  __u32 unlatched;            // an earlier release's firewall has taken the place of ours
   __u8 gateway_mac[6];
   __u8 hub_mac[6];
   __u16 in_charge;  // so that the routes here are the ones to follow

@@ -109,7 +109,15 @@ void read_table(const Phones& phones, ChainName name, std::map<ChainName, Chain>
 
 }  // namespace
 
+SourceNat source_nat_of(std::string_view target, Bytes settings) {
+  constexpr size_t kFlagsAt = 4;
+  if (target == "MASQUERADE" && read_as<uint32_t>(settings, kFlagsAt) == 0) return SourceNat::masquerade;
+  return target == "MASQUERADE" || target == "SNAT" || target == "NETMAP" ? SourceNat::chosen
+                                                                          : SourceNat::none;
+}
+
 void FirewallRule::note_extension(std::string_view name, Bytes settings) {
+  nat = source_nat_of(name, settings);
   stops |= name == "REJECT" || name == "REDIRECT" || name == "TPROXY" || name == "DNAT";
   if (name == "MARK" || name == "CONNMARK") sets_mark |= read_as<uint32_t>(settings);
   if (name == "mark" || name == "connmark") tests_mark |= read_as<uint32_t>(settings);

@@ -28,6 +28,12 @@ struct Phones {
   int access_index;
 };
 
+// In rising order of how much it is the operator's own choice.
+enum class SourceNat : uint8_t { none, masquerade, chosen };
+
+// That of a target of iptables.
+SourceNat source_nat_of(std::string_view target, Bytes settings);
+
 struct FirewallRule {
   // A match or a target of iptables.
   void note_extension(std::string_view name, Bytes settings);
@@ -37,6 +43,7 @@ struct FirewallRule {
   bool stops = false;
   bool accepts = false;
   bool has_other_test = false;
+  SourceNat nat = SourceNat::none;
   std::string leads_to;
   uint32_t sets_mark = 0;
   uint32_t tests_mark = 0;

@@ -19,6 +19,9 @@ constexpr int kGuardTries = 3;
 constexpr const char* kAllForwarding = "ipv6/conf/all/forwarding";
 constexpr const char* kForwardingTripwire = "ipv6/conf/lo/forwarding";
 
+// It would drop each packet that has the latch of linux/bpf/latch.hpp, before the firewall takes that off.
+constexpr const char* kDropsLatched = "drop_unicast_in_l2_multicast";
+
 // With the first, each packet in a merged one keeps its own header, where no program can lower the TTL or
 // clear the DSCP. With either, UDP is merged, and so cannot be fragmented. Phones' packets may come by any
 // interface, if only beneath a tunnel.
@@ -345,6 +348,8 @@ void InterfaceSetup::set_up_tracking() {
   for (const char* timeout :
        {"tcp_timeout_close_wait", "tcp_timeout_max_retrans", "tcp_timeout_unacknowledged"})
     at_least(timeout, 7200);
+  // RFC 4787 asks for two minutes, and a phone's router keeps the flow's exit for three.
+  for (const char* timeout : {"udp_timeout", "udp_timeout_stream"}) at_least(timeout, 180);
   // At about 330 bytes each, a full table takes a sixth of the memory.
   const uint64_t memory = uint64_t{1} * sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   const uint64_t connections = std::min<uint64_t>(memory / 2048, 1 << 22);
@@ -402,6 +407,7 @@ void InterfaceSetup::set_up_uplink(bool in_charge) {
   publish(kernel_.programs.tables().uplink, link != nullptr ? link->index : 0);
   if (link == nullptr) return;
   forward_any_path(*link);
+  if (link->mtu >= kLeastMtu) set(*link, "ipv6", kDropsLatched, "0");
   publish(kernel_.programs.tables().uplink_is_ethernet, link->mac ? 1 : 0);
   undo_.note_programs(*link);
   // Until then the firewall may be an earlier release's, which takes no latch off.
@@ -451,6 +457,7 @@ void InterfaceSetup::let_fragments_in(const Link& port) {
 void InterfaceSetup::take_packets_in(const Link& hub) {
   forward_any_path(hub);
   set(hub, "ipv6", "forwarding", "1");
+  set(hub, "ipv6", kDropsLatched, "0");
   set(hub, "ipv4", "accept_local", "1");  // errors for the internet come from the gateway's address
   const Prefix gateway = Prefix::of(kernel_.pool.gateway(), 32);
   const Link* uplink = find(roles_.uplink);

@@ -122,6 +122,15 @@ class NftRule : public FirewallRule {
   uint32_t constant_ = 0;
 };
 
+SourceNat source_nat_in(const Attributes& expression) {
+  const std::string kind = expression.text(NFTA_EXPR_NAME);
+  const Attributes data = expression.nested(NFTA_EXPR_DATA);
+  if (kind == "target") return source_nat_of(data.text(NFTA_TARGET_NAME), data.bytes(NFTA_TARGET_INFO));
+  if (kind == "masq")
+    return expression.bytes(NFTA_EXPR_DATA).empty() ? SourceNat::masquerade : SourceNat::chosen;
+  return kind == "nat" && number(data, NFTA_NAT_TYPE) == NFT_NAT_SNAT ? SourceNat::chosen : SourceNat::none;
+}
+
 // OpenWrt ends every zone's chain so, even if the zone is only there to let phones ask the resolver.
 bool is_zones_default(const FirewallRule& rule) {
   return !rule.has_other_test &&
@@ -192,6 +201,25 @@ std::string find_idle_garden(const Pool& pool, const std::string& access, const 
         name.name, name.table);
   }
   return "";
+}
+
+bool only_masquerades() {
+  SourceNat most = SourceNat::none;
+  list(NFT_MSG_GETRULE, [&](const nfgenmsg& header, const Attributes& rule) {
+    const std::string table = rule.text(NFTA_RULE_TABLE);
+    if (header.nfgen_family == NFPROTO_IPV6 || table == kFirewallTable || table == kFirewallCopy) return;
+    rule.nested(NFTA_RULE_EXPRESSIONS).each(NFTA_LIST_ELEM, [&](Bytes expression) {
+      most = std::max(most, source_nat_in(Attributes(expression)));
+    });
+  });
+  std::map<ChainName, Chain> legacy;
+  read_legacy_chains({Pool(), "", 0}, legacy);
+  for (const auto& [name, chain] : legacy) {
+    for (const FirewallRule& rule : chain.rules) {
+      if (name.family == AF_INET) most = std::max(most, rule.nat);
+    }
+  }
+  return most == SourceNat::masquerade;
 }
 
 bool has_flowtable() {

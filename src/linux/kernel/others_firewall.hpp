@@ -12,6 +12,9 @@ std::string find_idle_garden(const Pool& pool, const std::string& access, const 
 
 bool has_flowtable();
 
+// Whether some rule masquerades, and none chooses an address or ports for NAT.
+bool only_masquerades();
+
 // A socket for questions, or for the notices of those groups.
 std::unique_ptr<Netlink> open_netfilter(unsigned groups = 0);
 

@@ -207,6 +207,7 @@ Surroundings read_surroundings(Netlink& netlink, const Pool& pool, const Roles& 
     found.idle_garden = find_idle_garden(pool, roles.access, links);
     return found;
   }
+  found.only_masquerades = only_masquerades();
   found.has_flowtable = has_flowtable();
   read_nat_sources(netlink, roles, found);
   for (const bool v4 : {true, false}) read_own_default(netlink, roles, {.v4 = v4}, found);

@@ -32,6 +32,7 @@ struct Surroundings {
   // Those that `masquerade` would choose from, in its order, each after the subnet of the gateways that it is
   // for.
   std::vector<std::pair<Prefix, Ipv4>> nat_sources;
+  bool only_masquerades = false;  // of all the ways of NAT
   bool has_flowtable = false;
   std::set<Prefix> own_defaults;  // the main table's best default routes, where those do not take the uplink
   // The uplink's subnets, and up to 1,024 networks and own addresses on interfaces that have no role.

@@ -5,6 +5,8 @@
 namespace tidemesh::os {
 namespace {
 
+Servers two_servers() { return {{{Prefix::of(Ipv4{8}, 32), 443}, {Prefix::of(Ipv4{9}, 32), 443}}, true}; }
+
 class FarHostsTest : public testing::Test {
  public:
   void learn(uint32_t address, bool answers) {
@@ -32,7 +34,7 @@ TEST_F(FarHostsTest, ALineIsDeadUntilAHostOrAConnectionAnswersAgain) {
   learn(2, true);
   call_in_vain(9, false);
   EXPECT_TRUE(hosts.unreachable());
-  EXPECT_TRUE(hosts.on_round({.sent = true, .got_through = true}).empty());
+  EXPECT_TRUE(hosts.on_round({.sent = true, .syns = 1, .accepted = 1}).empty());
   EXPECT_FALSE(hosts.unreachable());
 }
 
@@ -75,6 +77,51 @@ TEST_F(FarHostsTest, OneServerThatHasGoneCausesNoDoubtBesideARunningCall) {
     if (hosts.wants_servers()) hosts.on_servers({{{Prefix(), 443}}});
     ASSERT_FALSE(hosts.unreachable());
   }
+}
+
+TEST_F(FarHostsTest, AFewConnectionsThatGetThroughDoNotOutweighTheRest) {
+  for (const uint32_t accepted : {2, 1}) {
+    hosts = {};
+    learn(1, true);
+    for (int round = 0; round < 20; ++round)
+      hosts.on_round({.sent = true, .syns = 3, .accepted = accepted, .heard = true, .calls = {{1, 1}}});
+    EXPECT_EQ(hosts.unreachable(), accepted == 1);
+  }
+}
+
+TEST_F(FarHostsTest, AScanCausesNoDoubtThoughNoHostAnswersPings) {
+  for (uint32_t round = 0; round < 200; ++round) {
+    const FarHosts::Round scan{
+        .sent = true, .syns = 50, .accepted = 1, .heard = true, .calls = {{1, round}, {2, 443}}};
+    for (const auto& ping : hosts.on_round(scan)) hosts.on_knock_answer(ping.host, ping.port, true);
+    if (hosts.wants_servers()) hosts.on_servers(two_servers());
+    ASSERT_FALSE(hosts.unreachable()) << round;
+  }
+}
+
+TEST_F(FarHostsTest, ARefusalOrAProvidersPageNeitherProvesALineNorLetsItCountAsDead) {
+  for (const auto& [port, accepted] : {std::pair<uint16_t, bool>(443, false), {80, true}}) {
+    hosts = {};
+    learn(1, true);
+    call_in_vain(9, false);
+    hosts.on_servers(two_servers());
+    for (int round = 0; round < 100; ++round) {
+      for (const auto& ping : hosts.on_round({.sent = true})) {
+        if (ping.port != 0) hosts.on_knock_answer(ping.host, port, accepted);
+      }
+      ASSERT_TRUE(hosts.unreachable());
+      ASSERT_FALSE(hosts.dead());
+    }
+  }
+}
+
+TEST_F(FarHostsTest, ALineIsNotDeadForTheSilenceOfServersThatNeverAnsweredACheck) {
+  hosts.on_round({.sent = true, .syns = 1, .calls = {{1, 1}}});
+  call_in_vain(4, false);
+  hosts.on_servers(two_servers());
+  call_in_vain(100, false);
+  EXPECT_TRUE(hosts.unreachable());
+  EXPECT_FALSE(hosts.dead());
 }
 
 }  // namespace
