@@ -33,6 +33,7 @@ set(counters ${CMAKE_CURRENT_BINARY_DIR}/generated/counters.inc)
 string(REGEX REPLACE "/[^/;]+\\.cpp" "/*.[ch]pp" core_folders "${CORE_SOURCES}")
 list(REMOVE_DUPLICATES core_folders)
 file(GLOB core_files CONFIGURE_DEPENDS ${core_folders})
+list(FILTER core_files EXCLUDE REGEX "/base/hpke.cpp$")  # whose labels look like counters
 add_custom_command(OUTPUT ${counters} DEPENDS list_counters.cmake ${core_files} VERBATIM
   COMMAND ${CMAKE_COMMAND} "-DSOURCES=${core_files}" -DOUTPUT=${counters} -P ${CMAKE_CURRENT_SOURCE_DIR}/list_counters.cmake)
 

@@ -30,12 +30,13 @@ const isUnheard = (node) => node.properties.state === "unheard";
 const phonesAt = (node) => node.properties.phones ?? 0;
 const mark = (value) => String.fromCharCode(FIRST_LEVEL + value);
 
-function troubleOf({ properties: { state, since, ready, disk, uplink_state: uplink, shares_id: sharesId } }) {
+function troubleOf({ properties: { state, since, ready, disk, faults, uplink_state: uplink, shares_id: sharesId } }) {
   if (state === "unheard") return since ? `not heard since ${new Date(since).toLocaleString()}` : "not heard";
   if (ready === null) return "did not answer";
   if (disk !== "ok") return "its disk is failing";
   if (uplink === "down" || uplink === "doubtful") return `uplink is ${uplink}`;
   if (sharesId) return "has another router's id";
+  if (faults) return `its status lists ${counted(faults, "fault")}`;
   return ready ? "" : "catching up";
 }
 

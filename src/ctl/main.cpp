@@ -212,12 +212,29 @@ void declare_commands(CLI::App& app, Json& request) {
       "--sample", [&](uint32_t sample) { request["sample"] = sample; }, "Follow one address in N");
 }
 
+// CLI11 names a missing argument by its key in the request, and takes an unknown command for a missing one.
+std::string explain(const CLI::App* app, const CLI::Error& error) {
+  const std::vector<CLI::App*> commands = app->get_subcommands();
+  if (commands.empty() && !app->remaining().empty())
+    return fmt::format("tidemeshctl: {} is no command or option; --help lists them\n",
+                       app->remaining().front());
+  if (!commands.empty() && error.get_name() == "RequiredError") {
+    for (const CLI::Option* option : commands.front()->get_options()) {
+      if (option->get_required() && option->empty())
+        return fmt::format("tidemeshctl: {} needs an argument: {}\n", commands.front()->get_name(),
+                           option->get_description());
+    }
+  }
+  return CLI::FailureMessage::simple(app, error);
+}
+
 }  // namespace
 
 int main(int argc, char** argv) try {
   Options options;
   CLI::App app("Asks a tidemesh router what it knows.", "tidemeshctl");
   app.require_subcommand(1)->fallthrough();
+  app.failure_message(explain);
   app.set_version_flag("--version", "tidemeshctl " TIDEMESH_VERSION);
   app.add_option("-s,--socket", options.socket, "The daemon's control socket")->capture_default_str();
   app.add_flag("--json", options.json, "Print JSON");

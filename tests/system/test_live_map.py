@@ -53,6 +53,9 @@ def test_the_map_follows_the_district_and_finds_a_phone(net: Network) -> None:
         search(browser, "100.64.9.9", "No lease is known")
         search(browser, "1.2.3", "is not an IP or MAC address")
 
+        lamps[0].reload(lease_s=1)
+        wait_for_text(browser, "troubled", "r0: its status lists 1 fault")
+
         wait_for_text(browser, "bad-links", "r3")
         lossy.cut()
         net.links[1].cut()

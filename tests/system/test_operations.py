@@ -5,8 +5,11 @@ import os
 import re
 import signal
 import socket
+import subprocess
 import time
 from typing import Any
+
+import pytest
 
 from rig import BUILD, GATEWAY, KEY, SOURCE, Network, Router, holds_for, wait_for
 
@@ -273,3 +276,17 @@ def test_bad_and_idle_clients_do_not_disturb_the_daemon(net: Network) -> None:
     for idler in idlers:
         idler.close()
     assert router.daemon.stop(signal.SIGINT) == 0
+
+
+@pytest.mark.parametrize("word, message", [("history", "history needs an argument: An IP or MAC address"),
+                                           ("top", "top is no command")])
+def test_a_mistaken_command_is_explained(word: str, message: str) -> None:
+    done = subprocess.run([BUILD / "tidemeshctl", word], capture_output=True, text=True)
+    assert done.returncode == 2 and message in done.stderr
+
+
+def test_metrics_name_no_label_of_the_key_exchange(net: Network) -> None:
+    router, _ = net.line(2)
+    net.start(router)
+    metrics = router.run(BUILD / "tidemeshctl", "metrics")
+    assert 'name="pool_full"' in metrics and "shared_secret" not in metrics

@@ -1,6 +1,7 @@
 #include "linux/kernel/shaper.hpp"
 
 #include <linux/pkt_sched.h>
+#include <net/if.h>
 
 #include "linux/bpf/outlet.hpp"
 #include "linux/io/faults.hpp"
@@ -62,9 +63,11 @@ void Shaper::set_pace(const Netlink::Attempt& attempt, int link, uint8_t place, 
   const int error = build(attempt, link, place, ns_per_byte);
   if (error == 0 && refused_.erase(link) != 0 && refused_.empty()) report_fault("queues", "");
   if (error == 0 || error == ENODEV || !refused_.insert(link).second) return;
-  report_fault("queues", fmt::format("cannot queue phones' packets on interface {} (is sch_htb missing, or "
+  std::array<char, IF_NAMESIZE> name{};
+  if_indextoname(link, name.data());
+  report_fault("queues", fmt::format("cannot queue phones' packets on {} (is sch_htb missing, or "
                                      "another root queue there?): {}",
-                                     link, std::generic_category().message(error)));
+                                     name.data(), std::generic_category().message(error)));
 }
 
 int Shaper::build(const Netlink::Attempt& attempt, int link, uint8_t place, uint32_t ns_per_byte) {
