@@ -6,28 +6,27 @@ import time
 
 import pytest
 
-from rig import GATEWAY, Network, wait_for
+from rig import Network, wait_for
 from rig.border import SERVER, SERVER6
 from rig.open_bug import open_bug, the_bug
-from test_border_firewall import online_phone, source_seen
+from test_border_firewall import online_phone
 from test_forgotten_connections import listener
-from test_guards_fail_closed import district, heard
+from test_guards_fail_closed import CLOSED, district, heard, listening
 
 IPV6_RECVERR = 25
 
 
-def known(reason: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@known("nothing puts a filter back while no daemon runs")
-def test_a_routers_ports_stay_closed_if_its_guard_is_removed_while_no_daemon_runs(net: Network) -> None:
+@open_bug("no routing rule applies to an IPv4 broadcast")
+def test_a_router_takes_no_broadcast_if_its_guard_is_removed_while_no_daemon_runs(net: Network) -> None:
     _, border, lamp = district(net)
     phone = online_phone(net, border, lamp)
-    phone.pin_gateway()
     lamp.kill()
     lamp.run("tc qdisc delete dev br-guest clsact")
-    assert not any(source_seen(phone, lamp, GATEWAY) for _ in range(5))
+    with listening(lamp, "0.0.0.0", CLOSED) as service, phone.socket(kind=socket.SOCK_DGRAM) as near:
+        near.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
+        near.sendto(b"knock", ("255.255.255.255", CLOSED))
+        with the_bug():
+            assert not heard(service, 1)
 
 
 @open_bug("only a repeated SYN is answered")
