@@ -102,6 +102,8 @@ class Tidemeshd : public Daemon {
               {"key_file", "key"},
               {"mesh", Json::array({kRadioName})},
               {"access", kAccessName},
+              {"dns", Json::array()},
+              {"isolate_phones", false},  // probes go from one phone to another
               {"routes", settings.routes == RouteMode::plain ? "plain" : "anchored"},
               {"lease_s", settings.lease.count()},
               {"link_kbps", settings.link_kbps},

@@ -34,6 +34,8 @@ class Router(Node):
             "key_file": self.write("key", KEY + "\n"),
             "mesh": self.mesh,
             "state_dir": folder / "state",
+            "dns": [],
+            "isolate_phones": False,  # most tests probe from one phone to another
         }
         self._daemon: Process | None = None
         self._starting = False
