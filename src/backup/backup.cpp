@@ -46,8 +46,9 @@ bool usable(const os::StateFile& file, Bytes bytes, std::vector<std::string>& da
   }
   const store::Contents contents = store::read(bytes);
   if (contents.newer_format) throw std::invalid_argument("a later release of tidemesh made this backup");
-  if (contents.damaged_bytes > 0)
-    damage.push_back(fmt::format("{} bytes of {} are lost", contents.damaged_bytes, file.name));
+  // What was being written when the power failed had not been confirmed.
+  if (const size_t lost = contents.damaged_bytes - contents.torn_bytes; lost > 0)
+    damage.push_back(fmt::format("{} bytes of {} are lost", lost, file.name));
   return true;
 }
 

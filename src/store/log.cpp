@@ -14,6 +14,7 @@ constexpr std::array<uint8_t, 8> kMagic{'t', 'i', 'd', 'e', 'm', 'e', 's', 'h'};
 constexpr uint16_t kVersion = 1;
 // Neither zeroed nor erased flash looks like an entry, and a search through damage seldom computes a CRC.
 constexpr uint8_t kMarker = 0xa7;
+constexpr size_t kFraming = 6;
 
 uint32_t crc(Bytes bytes) { return crc32_z(0, bytes.data(), bytes.size()); }
 
@@ -44,6 +45,12 @@ std::optional<Bytes> take_entry(Bytes& rest) {
   return entry;
 }
 
+// A file system may have made room for the rest of the write, and left zeros in it.
+bool torn(Bytes tail) {
+  while (!tail.empty() && tail.back() == 0) tail = tail.first(tail.size() - 1);
+  return tail.empty() || (tail[0] == kMarker && (tail.size() < 2 || tail.size() < tail[1] + kFraming));
+}
+
 }  // namespace
 
 void write_header(Writer& file) {
@@ -62,14 +69,17 @@ void write_entry(Writer& file, Bytes entry) {
 Contents read(Bytes file) {
   if (take_version(file).value_or(kVersion) > kVersion) return {.newer_format = true};
   Contents contents;
+  Bytes tail = file;
   while (!file.empty()) {
     if (const auto entry = take_entry(file)) {
       contents.entries.push_back(*entry);
+      tail = file;
     } else {
       ++contents.damaged_bytes;
       file = file.subspan(1);
     }
   }
+  if (!contents.entries.empty() && torn(tail)) contents.torn_bytes = tail.size();
   return contents;
 }
 

@@ -12,6 +12,7 @@ inline constexpr size_t kMaxEntry = 255;
 struct Contents {
   std::vector<Bytes> entries;  // every intact entry, in order; views into the file
   size_t damaged_bytes = 0;    // skipped; intact entries beyond the damage are still found
+  size_t torn_bytes = 0;       // of those, the start of a last entry, as a power cut leaves it
   bool newer_format = false;   // written by a later release, so it must not be overwritten
 };
 

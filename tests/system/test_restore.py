@@ -194,6 +194,15 @@ def test_what_is_no_backup_of_this_router_is_refused(net: Network) -> None:
     assert "earlier backup" in restore(router, "all/a").stderr
 
 
+def test_a_write_that_a_power_cut_tore_is_no_damage(net: Network) -> None:
+    router, both = with_backup(net)
+    router.run("sh", "-ec", r"printf '\247\036\001\002\003' >> backup/leases")
+    done = restore(router, "backup")
+    assert done.returncode == 0, done.stderr
+    cut_the_power(net, router)
+    assert kept_by(router) == both
+
+
 @pytest.mark.parametrize("damage, cause", [
     ("printf X | dd of=backup/notices bs=1 seek=9 conv=notrunc; tar cf b backup", "notices cannot be read"),
     ("rm backup/notices; echo torn >> backup/leases; tar cf b backup", "5 bytes of leases are lost"),

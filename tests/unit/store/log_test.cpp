@@ -53,6 +53,19 @@ RC_GTEST_PROP(Log, ReadsWhatWasWritten, (const Entries& entries)) {
   RC_ASSERT(read(file).damaged_bytes == 0U);
 }
 
+TEST(Log, ALastEntryThatIsCutShortOrEndsInZerosIsTorn) {
+  const Buffer whole = file_of(three());
+  for (size_t lost = 1; lost < 20 + kFraming; ++lost) {
+    Buffer file(whole.begin(), whole.end() - lost);
+    EXPECT_EQ(read(file).torn_bytes, 20 + kFraming - lost);
+    file.resize(4096);
+    EXPECT_EQ(read(file).torn_bytes, read(file).damaged_bytes);
+  }
+  Buffer flipped = whole;
+  flipped[whole.size() - 9] ^= 1;
+  EXPECT_EQ(read(flipped).torn_bytes, 0U);
+}
+
 TEST(Log, AFlippedBitLosesOnlyItsOwnEntry) {
   const Buffer intact = file_of(three());
   for (size_t bit = 0; bit < 8 * intact.size(); ++bit) {
