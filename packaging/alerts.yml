@@ -57,9 +57,9 @@ groups:
         annotations: {summary: "{{ $value | humanizePercentage }} of the pool is leased."}
 
       - alert: TidemeshPhonesRefused
-        expr: sum(increase(tidemesh_events_total{name="pool_full"}[10m])) > 0
+        expr: sum(increase(tidemesh_events_total{name=~"pool_full|addresses_withheld"}[10m])) > 0
         labels: {severity: critical}
-        annotations: {summary: "Phones got no address, because the pool was full."}
+        annotations: {summary: "Phones got no address: the pool was full, or its free addresses had to wait."}
 
       - alert: TidemeshLinksFlapping
         expr: increase(tidemesh_events_total{name="neighbour_downs"}[30m]) > 30

@@ -38,19 +38,17 @@ void check_origins(Inquiry& inquiry, Ipv4 address) {
   }
 }
 
-// The fragment stands behind it. Just after an address's steward has come or gone, or a link has turned slow,
-// routers may differ on who that is, and a phone that names the address gets it tentatively from either.
-bool backed(const Inquiry& inquiry, const Sight& ack) {
+// A phone named an address that it did not hold, just as the address's steward came or went. Routers then
+// differ on who that is, and the phone gets it tentatively from either.
+bool taken_on_trust(const Inquiry& inquiry, const Hold& hold, const Sight& ack) {
   const Timeline& timeline = inquiry.timeline;
-  const Duration since = ack.asked - timeline.merge_limit();
-  const auto faults = timeline.faults(since, ack.t);
-  if (inquiry.ledger.firm(ack) || ack.asking == Asking::discover || faults.empty()) return true;
+  const Duration since = ack.asked - kMergeLimit;
+  if (&ack != hold.acks.front() || inquiry.ledger.firm(ack) || ack.asking == Asking::discover) return false;
   const auto came_or_went = [&](RouterIndex steward) {
     return timeline.ever_together(ack.router, steward, since, ack.t) &&
            !timeline.steady(ack.router, steward, since, ack.t);
   };
-  return std::ranges::count(faults, Fault::Kind::changed, &Fault::kind) == 0 &&
-         std::ranges::none_of(stewards(inquiry, ack.router, ack.address, since, ack.t), came_or_went);
+  return std::ranges::any_of(stewards(inquiry, ack.router, ack.address, since, ack.t), came_or_went);
 }
 
 bool in_one_fragment(const Inquiry& inquiry, const Sight& first, const Sight& second) {
@@ -91,7 +89,8 @@ void check_grant(Inquiry& inquiry, const Hold& hold, const Sight& ack, const Hol
         may_lose(inquiry, rival, ack.router, claimed, hold.phone) &&
         (!inquiry.said.given() || inquiry.winner(ack.router, hold.address, ack.t) != rival.phone);
     if (!wins) fail("as it must know");
-  } else if (backed(inquiry, ack) && backed(inquiry, last) && in_one_fragment(inquiry, last, ack) &&
+  } else if (!taken_on_trust(inquiry, hold, ack) && !taken_on_trust(inquiry, rival, last) &&
+             in_one_fragment(inquiry, last, ack) &&
              standing_bids(inquiry, hold.phone, hold.address, ack.router, asked).empty()) {
     fail("in one fragment");
   }

@@ -16,11 +16,13 @@ constexpr ptrdiff_t kDeclines = 3;
 // consent, so that router keeps it aside for minutes unless it can ask the borrower.
 constexpr Duration kPrompt = 1s;
 constexpr Duration kLoan = 4min;
+// An address rests after its lease: for seconds, or for minutes while a router is unheard.
+constexpr Duration kShortRest = 12s;
+constexpr Duration kLongRest = 3min;
 
-// Other phones may have claims or offers on every address that the fragment may hand out.
-bool may_be_full(const Inquiry& inquiry, const Sight& request, Duration due) {
-  const Share share(inquiry, request.router, request.t, due);
-  if (inquiry.ledger.all_holds().size() + 2 * inquiry.scenario.phones.size() < share.size()) return false;
+// How many of those addresses other phones may have claims or offers on, at some time from `since` on.
+size_t tied_up(const Inquiry& inquiry, const Sight& request, Duration since, Duration due,
+               const std::function<bool(Ipv4)>& counts) {
   std::set<Ipv4> named;
   size_t unnamed = 0;
   for (PhoneIndex phone = 0; phone < inquiry.scenario.phones.size(); ++phone) {
@@ -33,18 +35,66 @@ bool may_be_full(const Inquiry& inquiry, const Sight& request, Duration due) {
                         request.t < bid.t + kLoan &&
                         !inquiry.timeline.steady(sight.router, request.router, request.t, due);
       unnamed += lent && bid.heard();
-      if (bid.t > due || (!lent && !may_stand(inquiry, bid, request.router, std::max(bid.t, request.t)) &&
-                          !may_stand(inquiry, bid, request.router, due)))
-        continue;
+      const auto stands = [&](Duration t) {
+        return may_stand(inquiry, bid, request.router, std::max(bid.t, t));
+      };
+      if (bid.t > due || (!lent && !stands(since) && !stands(request.t) && !stands(due))) continue;
       if (sight.address != Ipv4{}) {
-        if (share.contains(sight.address)) named.insert(sight.address);
+        if (counts(sight.address)) named.insert(sight.address);
       } else if (phone != request.phone && (last == nullptr || last->router != sight.router)) {
         ++unnamed;
         last = &sight;
       }
     }
   }
-  return named.size() + unnamed >= share.size();
+  return named.size() + unnamed;
+}
+
+bool too_few_phones(const Inquiry& inquiry, size_t addresses) {
+  return inquiry.ledger.all_holds().size() + 2 * inquiry.scenario.phones.size() < addresses;
+}
+
+// Some router is out of its reach, or has only just come, and may have renewed any lease that has run out.
+bool misses_news(const Inquiry& inquiry, RouterIndex router, Duration from, Duration to) {
+  const Timeline& timeline = inquiry.timeline;
+  const Duration since = from - timeline.merge_limit() - kKnownLimit;
+  const std::vector<bool> heard = timeline.heard_of(router, to);
+  for (RouterIndex other = 0; other < heard.size(); ++other) {
+    if (heard[other] && !timeline.together(router, other, since, to)) return true;
+  }
+  return !timeline.faults(since, to).empty() || timeline.slack() > 0s;
+}
+
+// Other phones may have every address that the fragment may hand out.
+bool may_be_full(const Inquiry& inquiry, const Sight& request, Duration due) {
+  const Share share(inquiry, request.router, request.t, due);
+  if (too_few_phones(inquiry, share.size())) return false;
+  const Duration rest = misses_news(inquiry, request.router, request.t, due) ? kLongRest : 0s;
+  return tied_up(inquiry, request, request.t - rest, due, std::bind_front(&Share::contains, &share)) >=
+         share.size();
+}
+
+bool says(const Notice& notice, std::string_view words) {
+  return notice.kind == EventKind::problem && notice.detail.find(words) != std::string::npos;
+}
+
+// Whoever may hand them out, no address is free in a pool that is called full.
+void check_reports_of_a_full_pool(Inquiry& inquiry, RouterIndex router) {
+  const Pool pool{inquiry.scenario.pool_of(router)};
+  size_t addresses = pool.leasable_count();
+  // The broadcast address of a smaller pool is never handed out.
+  for (uint32_t smaller = 16; smaller < pool.size(); smaller *= 2) --addresses;
+  for (const Notice* notice : inquiry.said.notices(router)) {
+    if (!says(*notice, "the pool") || !says(*notice, "is full") || inquiry.record.survival.leases > 0)
+      continue;
+    size_t taken = tied_up(inquiry, {.t = notice->t, .phone = kNone, .router = router},
+                           notice->t - kShortRest, notice->t, [](Ipv4 /*address*/) { return true; });
+    for (const Sight& sight : inquiry.record.sights)
+      taken += sight.saw == Saw::declined && sight.t <= notice->t;
+    if (taken >= addresses) continue;
+    return inquiry.violate(Check::small_fragment, notice->t, "{} calls the pool full, with {} addresses free",
+                           inquiry.router(router), addresses - taken);
+  }
 }
 
 // The phone named an address that another has asked for, and so may have to wait and start again.
@@ -69,11 +119,11 @@ bool explain(Inquiry& inquiry, const Sight& request, Duration due) {
   if (!inquiry.timeline.faults(request.t - kKnownLimit, due).empty()) return false;
   inquiry.saw("pool_full");
   const auto explains = [&](const Notice* notice) {
-    return notice->kind == EventKind::problem && notice->detail.find("is full") != std::string::npos &&
-           notice->t <= due && due < inquiry.timeline.next_kill(request.router, notice->t);
+    return (says(*notice, "is full") || says(*notice, "has free addresses")) && notice->t <= due &&
+           due < inquiry.timeline.next_kill(request.router, notice->t);
   };
   if (inquiry.said.given() && std::ranges::none_of(inquiry.said.notices(request.router), explains)) {
-    inquiry.miss(Check::small_fragment, due, "{} made {} no offer, and did not report a full pool",
+    inquiry.miss(Check::small_fragment, due, "{} made {} no offer, and did not say why",
                  inquiry.router(request.router), inquiry.phone(request.phone));
   }
   return true;
@@ -156,6 +206,8 @@ void check_service(Inquiry& inquiry) {
     check_service(inquiry, phone);
     measure_dhcp(inquiry, phone);
   }
+  for (RouterIndex router = 0; router < inquiry.scenario.routers.size(); ++router)
+    check_reports_of_a_full_pool(inquiry, router);
 }
 
 }  // namespace tidemesh::lab

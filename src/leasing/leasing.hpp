@@ -50,6 +50,7 @@ class Leasing final : ownership::Environment {
   // A phone at that address has come to this router.
   void on_hosted(Ipv4 address);
   void on_claim_merged(const Claim& record);
+  void on_claim_freed(const Claim& record) { ownership_.lapses.on_spent(*this, record); }
   void on_message(RouterId from, const Message& message);
 
   const ownership::Ring& ring() const override { return ring_; }
@@ -59,11 +60,15 @@ class Leasing final : ownership::Environment {
 
   RouterId self() const override { return context_.id; }
   const Settings& settings() const override { return context_.settings; }
+  const ownership::Lapses& lapses() const override { return ownership_.lapses; }
   Time now() const override { return context_.now; }
   table::Stamp stamp() const override { return table_.clock().now(); }
   table::Reading reading_at(Time time) const override { return table_.clock().reading_at(time); }
   bool caught_up() const override { return readiness_.caught_up(); }
   bool ready() const override { return readiness_.ready(); }
+  bool serves() const override { return readiness_.serves(); }
+  bool renews() const override { return readiness_.renews(); }
+  bool in_step() const override { return readiness_.settled(); }
 
   table::ClaimList claims_at(Ipv4 address) const override { return table_.claims().at(address); }
   table::ClaimList claims_of(Mac phone) const override { return table_.claims().of(phone); }
@@ -76,7 +81,7 @@ class Leasing final : ownership::Environment {
   }
   bool still_tentative(const access::LeaseRequest& request) const override;
   bool ran_out(const Claim& record) const override;
-  bool quorum_in_reach() const override { return helpers_.quorum.in_reach(); }
+  bool quorum_in_reach() const override { return ready() && helpers_.quorum.in_reach(); }
   bool merging() const override { return !merged_within(0s); }
   bool merged_within(Duration time) const override;
   uint32_t random(uint32_t bound) override { return context_.random.below(bound); }
@@ -97,7 +102,7 @@ class Leasing final : ownership::Environment {
   void offer(Mac phone, Ipv4 address) override { helpers_.server.offer(phone, address); }
   void ack(Mac phone, Ipv4 address, Seconds lease) override;
   void nak(Mac phone) override { helpers_.server.refuse(phone); }
-  void report_full() override;
+  void report_shortage(ownership::Shortage shortage) override;
   void report_loans_full() override {
     context_.problem("loans_full",
                      "too many addresses are on loan to other routers, so this one lends no more");
@@ -127,6 +132,7 @@ class Leasing final : ownership::Environment {
   std::vector<Message> to_self_;                // two at most for each open exchange
   Timer to_self_timer_;
   Timer disk_timer_;
+  Timer overdue_timer_;
   Timer dating_timer_;
   Timer ring_timer_;
   Timer merge_timer_;

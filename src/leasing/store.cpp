@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "leasing/spare_entry.hpp"
+#include "ownership/environment.hpp"
 #include "store/log.hpp"
 
 namespace tidemesh::leasing {
@@ -40,6 +41,11 @@ constexpr std::array kStates{Claim::State::tentative, Claim::State::firm,    Cla
 
 uint8_t number_of(Claim::State state) {
   return kStates.rend() - std::find(kStates.rbegin(), kStates.rend(), state) - 1;
+}
+
+// A router that is unheard may have renewed it.
+bool rests(const Claim& spent, Time now) {
+  return !spent.ended() && now < spent.lapses() + ownership::kLongestTransit;
 }
 
 }  // namespace
@@ -80,6 +86,7 @@ void Store::absorb(Bytes file) {
     keep(record);
     if (recalled_.size() < kMaxWithRenewals) recalled_.push_back(kept_.at(record.name()));
   }
+  for (const Claim& record : other.lapsed_) keep_lapse(record);
   for (const uint32_t hardware : other.routers_) {
     if (routers_.size() < ownership::Ring::kMaxSeats) routers_.insert(hardware);
   }
@@ -177,6 +184,8 @@ void Store::load(Bytes file) {
       }
     } else if (record.state == Claim::State::lent) {
       erase_loan(record);
+    } else if (until != 0s) {
+      keep_lapse(record);
     }
   }
 }
@@ -489,8 +498,7 @@ bool Store::hurry() {
 
 void Store::on_era_joined() {
   for (auto& [name, record] : kept_) record = dated(record, clock_);
-  const size_t over =
-      std::erase_if(kept_, [&](const auto& entry) { return entry.second.until <= context_.now; });
+  const size_t over = drop_spent();
   const auto dated_here = [](const auto& entry) {
     return entry.second.state != Claim::State::lent && !entry.second.recalled();
   };
@@ -531,6 +539,11 @@ void Store::encode_all(Writer& file) {
   landmarks_.write_all(file);
   encode_clocks(file);
   for (const auto& [key, record] : kept_) encode(file, covering(record));
+  // Rounded up, a record that is only just spent would count again.
+  for (Claim record : lapsed_) {
+    record.until = std::max(epoch_ + 1s, std::min(record.until, context_.now - 1s));
+    if (record.until <= context_.now - 1s) encode(file, record);
+  }
   written_ = kept_.size();
   if (spares_ != nullptr) spares_->on_replacing();
 }
@@ -580,8 +593,10 @@ void Store::send(Write kind) {
   sent_ = kind;
   disk_ = Disk::busy;
   last_write_ = context_.now;
-  // A new file and its folder are synced in turn.
-  watch_write(0s, replace ? 2 * kLongestSync : kLongestSync);
+  // A new file and its folder are synced in turn, after the table's copy if that is being written.
+  TableFile* copy = context_.host.table_file();
+  const bool queued = copy != nullptr && copy->state() == TableFile::State::busy;
+  watch_write(0s, kLongestSync * (1 + int{replace} + int{queued}));
   context_.host.save(file.bytes(), replace);
 }
 
@@ -639,6 +654,7 @@ void Store::answer(std::string_view error) {
   // What failed is not kept: it was never acknowledged, and must not be written later.
   if (error.empty()) {
     sync_time_.sample(context_.now - last_write_);
+    last_syncs_ = {last_syncs_[1], context_.now - last_write_};
     for (const auto& [record, done] : syncing_) keep(record);
   } else {
     put_notes_off();
@@ -650,9 +666,21 @@ void Store::answer(std::string_view error) {
   if (write_by_ != kNever) write_within(write_by_ - context_.now);
 }
 
+void Store::keep_lapse(const Claim& record) {
+  if (rests(record, context_.now) && lapsed_.size() < kMaxKept) lapsed_.push_back(record);
+}
+
+size_t Store::drop_spent() {
+  return std::erase_if(kept_, [&](const auto& entry) {
+    if (entry.second.until > context_.now) return false;
+    keep_lapse(entry.second);
+    return true;
+  });
+}
+
 void Store::prune() {
-  const size_t spent =
-      std::erase_if(kept_, [&](const auto& entry) { return entry.second.until <= context_.now; });
+  std::erase_if(lapsed_, [&](const Claim& record) { return !rests(record, context_.now); });
+  const size_t spent = drop_spent();
   // With no record left to write, nothing else would show that the last ones have run out.
   if (spent > 0 && kept_.empty()) {
     must_replace_ = true;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/flat_set.hpp>
+#include <deque>
 #include <map>
 #include <utility>
 
@@ -48,6 +49,8 @@ class Store {
 
   // What the file held when it was read. Given once.
   std::vector<Claim> recall() { return std::exchange(recalled_, {}); }
+  // The leases that ran out in the last few minutes, by the file's clock.
+  const std::deque<Claim>& lapsed() const { return lapsed_; }
   // Another file has taken the place of this one, or none. What it holds is added, and is there to recall.
   void absorb(Bytes file);
   // As the file last read had them.
@@ -68,6 +71,9 @@ class Store {
   bool saving(Ipv4 address) const;
   // How long a write may take here, and so on a neighbour like this one.
   Duration sync_time() const;
+  // The quicker of the last two writes, since a pause of the router may have lengthened one.
+  Duration least_sync_time() const { return std::ranges::min(last_syncs_); }
+  bool busy() const { return disk_ != Disk::idle || !waiting_.empty(); }
 
   // Calls `done` later, once the record is synced or has failed to be. A disk that hangs has failed.
   void save(const Claim& record, Done done);
@@ -140,6 +146,8 @@ class Store {
   void put_notes_off();
   void watch_write(Seconds taken, Seconds limit);
   void answer(std::string_view error);
+  void keep_lapse(const Claim& record);
+  size_t drop_spent();
   void prune();
 
   Context& context_;
@@ -155,6 +163,7 @@ class Store {
   Landmarks landmarks_;
   Told told_{context_};
   std::vector<Claim> recalled_;
+  std::deque<Claim> lapsed_;      // at most kMaxKept
   std::vector<Claim> unwritten_;  // at most kMaxUnwritten
   std::vector<Claim> writing_;    // what was unwritten, until the disk answers
   std::vector<std::pair<Claim, Done>> waiting_;
@@ -180,6 +189,7 @@ class Store {
   Time time_needed_until_ = Time::min();
   Time write_by_ = kNever;
   RoundTrip sync_time_{10ms};
+  std::array<Duration, 2> last_syncs_{};
   std::string error_;
   Timer write_timer_;
   Timer watch_timer_;

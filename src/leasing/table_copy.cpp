@@ -6,7 +6,13 @@ namespace tidemesh::leasing {
 namespace {
 
 constexpr Duration kGather = 250ms;
+constexpr Duration kLookAgain = 20ms;
 constexpr Duration kRestAfterFailure = 1min;
+// A save that comes while the copy is being synced waits for that. So the copy takes at most one turn of the
+// disk in this many.
+constexpr int kTurns = 8;
+// The loss of a router may take this many pages ahead of their time.
+constexpr double kPagesOnCredit = 2;
 // The file is replaced once it has this many more records than twice the table's.
 constexpr size_t kSlackRecords = 1024;
 constexpr size_t kRecordsAtOnce = 1024;
@@ -96,6 +102,12 @@ void TableCopy::on_claim_merged(const Claim& record) {
   write_soon();
 }
 
+void TableCopy::on_router_lost() {
+  if (changed_.any() && write_timer_.due() != kNever &&
+      pages_.available(context_.now) >= 1 - kPagesOnCredit && file_->state() == TableFile::State::sound)
+    context_.after(write_timer_, 0s, [this] { write(); });
+}
+
 void TableCopy::write_soon() {
   if (write_timer_.due() != kNever) return;
   // The first change after a quiet spell waits for no others.
@@ -108,6 +120,9 @@ void TableCopy::write_soon() {
 void TableCopy::write() {
   const TableFile::State state = file_->state();
   if (state == TableFile::State::busy) return write_soon();
+  if (store_.busy() || context_.now < last_write_ + kTurns * store_.least_sync_time())
+    return context_.after(write_timer_, std::max(kLookAgain, store_.least_sync_time() / 4),
+                          [this] { write(); });
   const Buffer found = file_->take();
   take_in(found);
   if (state == TableFile::State::spoilt && !std::exchange(must_replace_, true) && found.empty())
@@ -141,6 +156,7 @@ void TableCopy::write() {
   store_.note_eras();
   file_->write(file.bytes(), replace);
   pages_.spend(context_.now, 1);
+  last_write_ = context_.now;
   write_soon();
 }
 

@@ -27,6 +27,8 @@ class TableCopy {
   // The disk may be another.
   void write_afresh();
   void on_claim_merged(const Claim& record);
+  // This side may be about to lose power, without the disks that have its latest leases.
+  void on_router_lost();
 
  private:
   using Addresses = boost::dynamic_bitset<>;
@@ -52,6 +54,7 @@ class TableCopy {
   // Each write costs a page of flash. At the slowest, a lease is here within the 5 s that it has to be known
   // in.
   TokenBucket pages_{0.5, 8};
+  Time last_write_ = Time::min();
   std::deque<Claim> unpublished_;  // from the file, and in no log; at most as many as a file has
   Timer write_timer_;
   Timer publish_timer_;

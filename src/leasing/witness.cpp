@@ -140,12 +140,8 @@ void Witness::finish(uint32_t number, bool kept) {
 void Witness::on_message(RouterId from, const Keep& keep) {
   Claim record = keep.record;
   record.until = context_.now + keep.left;
-  // Release 0.5.0 sends no length. Its record is new, so nearly all of the lease is left.
-  if (record.length == 0s) {
-    record.length = std::chrono::ceil<Claim::Length>(
-        std::clamp<Duration>(keep.left - table::kRest - table::kMargin, 1s, kLongestLease));
-  }
-  if (record.ended() || !table::well_formed(record, context_.settings.pool))
+  if (record.ended() || record.deadline.era > table::kLastEra ||
+      !table::well_formed(record, context_.settings.pool))
     return context_.count("malformed_messages");
   store_.save(record, [=, this, search = keep.search](bool saved) {
     if (!saved) return;

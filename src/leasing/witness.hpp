@@ -13,7 +13,7 @@ struct Keep {
   Duration left{};
   auto fields() {
     return std::tie(search, record.address, record.phone, record.generation, record.renewed, record.nonce,
-                    record.state, left, record.length);
+                    record.state, left, record.length, record.deadline.era, record.deadline.stamp);
   }
 };
 

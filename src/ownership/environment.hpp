@@ -1,7 +1,7 @@
 #pragma once
 
 #include "access/lease_request.hpp"
-#include "ownership/messages.hpp"
+#include "ownership/lapses.hpp"
 #include "ownership/searches.hpp"
 
 namespace tidemesh::ownership {
@@ -34,6 +34,17 @@ enum class Safeguard : uint8_t {
   saved_outcome,    // a recalled claim that has lost to a running one is saved as doubted
   dated_grant,      // a claim says how long its lease is, and so when it was granted
   dated_decline,    // a DECLINE ends no renewal that was asked for after it
+  long_rest,        // an address rests for minutes if its lease ran out while a router was unheard
+  kept_lapse,       // and its steward learns so again after a start
+  kept_rank,        // a router that is still starting renews a recalled claim as a recalled one
+};
+
+// Why a new phone gets no address.
+enum class Shortage : uint8_t {
+  full,
+  owners_absent,  // of the free addresses
+  resting,        // their leases may have been renewed by a router that is unheard
+  on_loan,
 };
 
 // All that the ownership rules know of their router, and all that they do to it. The router and the model
@@ -45,11 +56,18 @@ class Environment {
   virtual RouterId self() const = 0;
   virtual const Settings& settings() const = 0;
   virtual const Ring& ring() const = 0;
+  virtual const Lapses& lapses() const = 0;
   virtual Time now() const = 0;
   virtual Stamp stamp() const = 0;
   virtual table::Reading reading_at(Time time) const = 0;
   virtual bool caught_up() const = 0;
   virtual bool ready() const = 0;
+  // A router that is not ready lends and refuses nothing. But it may go on serving as it did before, with
+  // other routers' addresses, and one that is slow to start renews the leases that it knows.
+  virtual bool serves() const { return ready(); }
+  virtual bool renews() const { return serves(); }
+  // No neighbour has news that this router has yet to pull.
+  virtual bool in_step() const { return true; }
   virtual bool keeps(Safeguard /*safeguard*/) const { return true; }
 
   virtual table::ClaimList claims_at(Ipv4 address) const = 0;
@@ -93,7 +111,7 @@ class Environment {
   virtual void offer(Mac phone, Ipv4 address) = 0;
   virtual void ack(Mac phone, Ipv4 address, Seconds lease) = 0;
   virtual void nak(Mac phone) = 0;
-  virtual void report_full() = 0;
+  virtual void report_shortage(Shortage shortage) = 0;
   virtual void report_loans_full() = 0;
   virtual void report_barred(Mac phone, Ipv4 address) = 0;
 

@@ -29,6 +29,8 @@ constexpr Duration kWishPatience = 4s;
 constexpr Duration kWorthAFirmLease = 500ms;
 // Some phones gather offers for a second before they take one up.
 constexpr Duration kTimeToAccept = 2s;
+// A phone that reconnects gives its lease up after 5 s, and may have waited for a steward already.
+constexpr Duration kLongestSave = 2500ms;
 
 Seconds length(const Environment& env, bool firm) {
   return firm ? env.settings().lease : env.settings().tentative_lease();
@@ -255,17 +257,19 @@ bool Granter::needs_loan(const Environment& env, const Exchange& exchange, const
 }
 
 void Granter::advance(Environment& env, Exchange& exchange) {
-  if (!env.ready() || exchange.saving) return;
+  if (!env.renews()) return;
+  if (exchange.saving) return await_save(env, exchange);
   const LeaseRequest& request = exchange.request;
   // The lease that is being saved for an earlier request will do for this one too.
   const auto earlier = [&](const auto& entry) { return entry.second.phone == request.phone; };
   if (request.takes_any() && std::ranges::any_of(unsaved_, earlier)) return;
-  env.review_rivals(request.phone);
+  if (env.ready()) env.review_rivals(request.phone);
   exchange.borrower.expire(env);
   const auto address = address_for(env, exchange);
   if (const auto& loan = exchange.borrower.loan(); loan && loan->address != address)
     exchange.borrower.reject(env);
   const Standing standing(address ? env.claims_at(*address) : table::ClaimList{}, request.phone, env.now());
+  if (!env.serves() && (!standing.wins() || standing.own->doubted)) return;
   if (standing.barred()) return refuse(env, exchange, standing);
   if (request.kind == Kind::init_reboot && !standing.own && declined_by(env, request.phone, *address))
     return refuse(env, exchange, standing);
@@ -314,12 +318,13 @@ void Granter::borrow(Environment& env, Exchange& exchange, std::optional<Ipv4> a
     return env.wake(request.phone, full_until_ - env.now());
   if (exchange.borrower.ask_anyone(env, wanted)) return;
   full_until_ = env.now() + kFullFor;
-  env.report_full();
+  env.report_shortage(shortage(env, request.phone));
 }
 
 // A lease that may be firm is refused only on the word of ten routers. With fewer the phone gets no answer,
 // and goes on to DISCOVER. One that is tentative here may have been promoted across a split.
 void Granter::refuse(Environment& env, Exchange& exchange, const Standing& standing) {
+  if (!env.ready()) return;
   const LeaseRequest request = exchange.request;
   if (!request.has_no_lease()) env.report_barred(request.phone, *request.address);
   // A rival that is in its margin may have run out before this lease was granted.
@@ -363,10 +368,31 @@ void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const St
   record.state = firm ? Claim::State::firm : Claim::State::tentative;
   if (env.keeps(Safeguard::dated_grant)) record.length = length(env, firm);
   record.until = table::until_for(env.now(), length(env, firm) + exchange.saving_took);
+  // Its rival may be on a disk that is still to be heard.
+  if (!env.serves() && standing.own->recalled() && env.keeps(Safeguard::kept_rank))
+    record.deadline = env.reading_at(record.until);
+  if (request.kind == Kind::init_reboot && exchange.save_overdue == kNever) {
+    exchange.save_overdue = env.now() + kLongestSave;
+    if (standing.own && standing.own->running())
+      exchange.held_until = standing.own->lapses() - table::kMargin;
+  }
   if (loan) unsaved_[exchange.ticket] = exchange.borrower.spend();
   exchange.borrower.give_back(env);
   exchange.saving = true;
   env.save(record, exchange.ticket);
+  await_save(env, exchange);
+}
+
+// The time that a saved lease has left needs no disk. The renewal is published all the same.
+void Granter::await_save(Environment& env, Exchange& exchange) {
+  const LeaseRequest request = exchange.request;
+  if (exchange.held_until < env.now() + 1s) return;
+  if (env.now() < exchange.save_overdue) return env.wake(request.phone, exchange.save_overdue - env.now());
+  const Standing standing = env.standing(request.phone, *request.address);
+  if (!standing.wins() || standing.lapses < exchange.held_until) return;
+  const Seconds left = std::chrono::floor<Seconds>(exchange.held_until - env.now());
+  abandon(env, request.phone);
+  env.ack(request.phone, *request.address, std::min(left, length(env, standing.own->firm())));
 }
 
 // A saved claim is a lease, whether or not its phone ever hears of it.
@@ -393,7 +419,7 @@ void Granter::on_witnessed(Environment& env, const Claim& record, Ticket ticket,
                       std::ranges::any_of(records, [&](const Claim& known) {
                         return known.same_claim(record) && known.live(env.now());
                       });
-  if (kept && env.ready() && covered && (stands || !env.keeps(Safeguard::last_look)))
+  if (kept && env.renews() && covered && (stands || !env.keeps(Safeguard::last_look)))
     return acknowledge(env, *exchange, record);
   exchange->saving = false;
   if (kept && !covered) exchange->saving_took += env.now() + lease + table::kMargin - record.lapses();
@@ -404,7 +430,8 @@ void Granter::on_witnessed(Environment& env, const Claim& record, Ticket ticket,
 void Granter::acknowledge(Environment& env, Exchange& exchange, const Claim& record) {
   for (const Claim& other : env.claims_of(record.phone)) {
     const Standing standing = env.standing(record.phone, other.address);
-    if (standing.own && standing.barred() && (!standing.own->firm() || exchange.confirmation.by_ten(env)))
+    if (env.ready() && standing.own && standing.barred() &&
+        (!standing.own->firm() || exchange.confirmation.by_ten(env)))
       revoke(env, record.phone, other.address);
   }
   abandon(env, record.phone);

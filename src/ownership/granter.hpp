@@ -53,9 +53,12 @@ class Granter {
     bool wish_refused = false;
     bool saving = false;
     Duration saving_took{};  // if that was so long that the claim no longer covered the lease
+    // If the phone is reconnecting: when the lease that it had ends, and when to tell it only that.
+    Time held_until = Time::min();
+    Time save_overdue = kNever;
     auto fields() {
       return std::tie(request, ticket, asked, borrower, confirmation, awaited, offered, wish_refused, saving,
-                      saving_took);
+                      saving_took, held_until, save_overdue);
     }
   };
 
@@ -67,6 +70,7 @@ class Granter {
   void borrow(Environment& env, Exchange& exchange, std::optional<Ipv4> address);
   void refuse(Environment& env, Exchange& exchange, const table::Standing& standing);
   void write(Environment& env, Exchange& exchange, Ipv4 address, const table::Standing& standing);
+  void await_save(Environment& env, Exchange& exchange);
   void acknowledge(Environment& env, Exchange& exchange, const Claim& record);
 
   // At most kMaxExchanges. Unlike Boost's own, the standard vector has no exception in its move.

@@ -93,6 +93,14 @@ struct Unused {
   auto fields() { return loan.fields(); }
 };
 
+// A lease that has run out, unless a router that is unheard has renewed it.
+struct Lapse {
+  Ipv4 address;
+  Mac phone;
+  Duration rest{};  // that the address has left
+  auto fields() { return std::tie(address, phone, rest); }
+};
+
 // The sender has left the newcomer's arc to it, apart from these addresses.
 struct Welcome {
   static constexpr Topic kTopic = Topic::welcome;
@@ -101,7 +109,8 @@ struct Welcome {
   uint32_t successor = 0;        // the router that ends the arc, which an empty disk has forgotten
   std::vector<Reservation> reserved;
   std::optional<uint32_t> former_owner;  // out of reach, and had the arc if the newcomer has never run before
-  auto fields() { return std::tie(offset, next, successor, reserved, former_owner); }
+  std::vector<Lapse> lapses;
+  auto fields() { return std::tie(offset, next, successor, reserved, former_owner, lapses); }
 };
 
 using Message = std::variant<Borrow, Loan, GiveBack, Introduce, Welcome, Recall, Unused>;

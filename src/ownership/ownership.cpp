@@ -32,8 +32,9 @@ void Ownership::on_claim_merged(Environment& env, const Claim& record) {
 
 void Ownership::on_disk_read(Environment& env, std::span<const Claim> disk) {
   for (const Claim& record : disk) {
-    if (record.until <= env.now()) continue;
-    if (record.state == Claim::State::lent) {
+    if (record.until <= env.now()) {
+      if (env.keeps(Safeguard::kept_lapse)) lapses.on_spent(env, record);
+    } else if (record.state == Claim::State::lent) {
       steward.recall(record);
     } else if (!covers(env.claims_at(record.address), record)) {
       env.publish(record);
@@ -47,6 +48,9 @@ void Ownership::on_ready(Environment& env) {
 }
 
 void Ownership::on_message(Environment& env, RouterId from, const Message& message) {
+  if (const auto* welcome = std::get_if<Welcome>(&message); welcome && env.keeps(Safeguard::kept_lapse)) {
+    for (const Lapse& lapse : welcome->lapses) lapses.add(env, lapse);
+  }
   std::visit(
       [&]<typename Kind>(const Kind& value) {
         if constexpr (std::is_same_v<Kind, Loan> || std::is_same_v<Kind, Recall>) {

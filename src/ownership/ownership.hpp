@@ -10,6 +10,7 @@ namespace tidemesh::ownership {
 struct Ownership {
   Granter granter;
   Steward steward;
+  Lapses lapses;
 
   void on_disk_read(Environment& env, std::span<const Claim> disk);
   void on_ready(Environment& env);
@@ -17,7 +18,7 @@ struct Ownership {
   void on_message(Environment& env, RouterId from, const Message& message);
   void on_timeout(Environment& env, std::optional<Mac> phone);
 
-  auto fields() { return std::tie(granter, steward); }
+  auto fields() { return std::tie(granter, steward, lapses); }
 };
 
 }  // namespace tidemesh::ownership

@@ -36,6 +36,8 @@ void Ring::insert(const Seat& seat) {
 
 bool Ring::on_route(RouterId id, bool in_reach, Time now) {
   if (find(id).has_value() == in_reach) return false;
+  in_reach ? ++reached_ : --reached_;
+  if (in_reach) last_came_ = now;
   const bool back = absent(id.hardware(), now);
   // One that has restarted meanwhile introduces itself, and cannot answer yet.
   const bool ran_on = back && (seats_of(id.hardware())[0].id == id ||
@@ -196,6 +198,8 @@ bool Ring::cut_off_since(Time then) const {
 bool Ring::settled(Time now) const {
   return std::ranges::all_of(seats_, [&](const Seat& seat) { return seat.in_reach() || seat.absent(now); });
 }
+
+bool Ring::all_merged(Time now) const { return reached_ == seats_.size() && last_came_ <= now - kMerged; }
 
 Ring::Arc Ring::between(size_t from, size_t to) const {
   const auto point = [&](size_t index) -> uint32_t {

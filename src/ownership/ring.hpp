@@ -81,6 +81,8 @@ class Ring {
   bool cut_off_since(Time then) const;
   // Whether every address has a steward.
   bool settled(Time now) const;
+  // Every router is in reach, and has been for long enough to have told of its leases.
+  bool all_merged(Time now) const;
 
   // These are for a router in reach, and are empty for any other.
   Arc owned_by(RouterId id) const;
@@ -90,7 +92,7 @@ class Ring {
   std::vector<RouterId> predecessors(RouterId id, size_t count) const;
   uint32_t successor(RouterId id) const;
 
-  auto fields() { return std::tie(seats_, former_); }
+  auto fields() { return std::tie(seats_, former_, last_came_); }
 
  private:
   struct Seat {
@@ -134,6 +136,8 @@ class Ring {
   // In order. A router has one seat, and a second while the route to its earlier run is dying.
   std::vector<Seat> seats_;
   std::vector<FormerOwner> former_;  // at most three for each seat
+  size_t reached_ = 1;
+  Time last_came_ = Time::min();
 };
 
 }  // namespace tidemesh::ownership

@@ -212,7 +212,7 @@ void Steward::lend(Environment& env, RouterId to, const Borrow& borrow, Ipv4 add
     return lent.claim.address == address && lent.verdict == Loan::Verdict::backed &&
            lent.claim.phone == borrow.phone;
   };
-  const bool sure = !env.ring().shared_since(address) &&
+  const bool sure = !env.ring().shared_since(address) && !env.lapses().bars(env, address, borrow.phone) &&
                     !reserved(env, address, borrow.phone, std::bind_front(far_side, std::cref(env)));
   const bool backed = sure || std::ranges::any_of(loans_, offered) || !env.keeps(Safeguard::generation_zero);
   const Lent& lent = loans_.emplace_back(
@@ -311,11 +311,12 @@ void Steward::on_message(Environment& env, RouterId from, const Introduce& intro
   Welcome welcome{
       .offset = introduce.offset, .successor = ring.successor(from), .former_owner = ring.former_owner(from)};
   uint32_t offset = introduce.offset;
-  for (; offset < arc.size && welcome.reserved.size() < kPage; ++offset) {
+  for (; offset < arc.size && welcome.reserved.size() + welcome.lapses.size() < kPage; ++offset) {
     const Ipv4 address = ring.at(arc, offset);
     const auto add = [&](const Reservation& reservation) {
       if (welcome.reserved.size() < kPage + kPage / 4) welcome.reserved.push_back(reservation);
     };
+    if (const auto lapse = env.lapses().at(env, address)) welcome.lapses.push_back(*lapse);
     // An older claim has reached the newcomer by the flood.
     const auto winner = table::winner(env.claims_at(address), env.now());
     if (winner && env.since(winner->renewed) < kLongestTransit)

@@ -18,7 +18,9 @@ bool may_keep(const Environment& env, Ipv4 address, Mac phone) {
   });
 }
 
-bool vacant(const Environment& env, Ipv4 address, Mac phone) {
+namespace {
+
+bool unclaimed(const Environment& env, Ipv4 address, Mac phone) {
   // The pool may have grown, and to phones with the old mask this is the broadcast address.
   const uint32_t up_to = env.settings().pool.index(address) + 1;
   if (up_to >= kSmallestPool && std::has_single_bit(up_to)) return false;
@@ -28,6 +30,23 @@ bool vacant(const Environment& env, Ipv4 address, Mac phone) {
     return record.phone != phone && (!record.ended() || env.since(record.ended_at) < table::kRest);
   };
   return may_keep(env, address, phone) && std::ranges::none_of(env.claims_at(address), rests);
+}
+
+}  // namespace
+
+bool vacant(const Environment& env, Ipv4 address, Mac phone) {
+  return unclaimed(env, address, phone) && !env.lapses().bars(env, address, phone);
+}
+
+Shortage shortage(const Environment& env, Mac phone) {
+  const Ring& ring = env.ring();
+  for (uint32_t offset = 0; offset < ring.size(); ++offset) {
+    const Ipv4 address = ring.at({0, ring.size()}, offset);
+    if (!unclaimed(env, address, phone)) continue;
+    if (env.lapses().bars(env, address, phone)) return Shortage::resting;
+    return ring.shared_since(address) ? Shortage::owners_absent : Shortage::on_loan;
+  }
+  return Shortage::full;
 }
 
 // A router that seems absent may only be behind a slow link.

@@ -16,6 +16,9 @@ bool may_keep(const Environment& env, Ipv4 address, Mac phone);
 bool vacant(const Environment& env, Ipv4 address, Mac phone);
 bool vacant(const Environment& env, Ipv4 address, Mac phone, Grade grade);
 
+// For a phone that no router would lend an address.
+Shortage shortage(const Environment& env, Mac phone);
+
 // No router that is out of reach may be handing it out, or the last of them has been gone for minutes.
 bool may_draw(const Environment& env, Ipv4 address);
 

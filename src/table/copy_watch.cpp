@@ -27,7 +27,7 @@ void CopyWatch::on_read(Found found) {
   if (first && heard_.newest > (found == Found::scant ? 0 : own_)) on_source_heard(*first);
 }
 
-// A fade must not pass for the end. The source may also be gone, or be of 0.5.0, which never answers.
+// A fade must not pass for the end. The source may also be gone.
 void CopyWatch::on_source_heard(NeighbourId source) {
   patient_until_ = context_.now + Readiness::kLongestFade + kTellEvery + mesh_.direct_timeout(source, 0);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/flat_set.hpp>
+
 #include "table/catch_up.hpp"
 #include "table/formation.hpp"
 
@@ -23,6 +25,11 @@ class Readiness {
   bool informed() const { return stage_ >= Stage::informed && !draining_; }
   // Its district has joined up as well, so it may grant and revoke.
   bool ready() const { return stage_ == Stage::ready && !draining_; }
+  // It has been ready, and is at worst taking the table of routers that have come into reach since.
+  bool serves() const { return has_served_ && !draining_; }
+  // Restarts nearby can keep a router from being ready for longer than its phones' leases last.
+  bool renews() const { return serves() || (caught_up() && !draining_ && context_.now >= overdue()); }
+  Time overdue() const;
   // Ready, and not in the middle of a merge.
   bool settled() const { return ready() && in_step(); }
   // Unsettled for longer than an everyday gap takes to mend.
@@ -55,6 +62,7 @@ class Readiness {
   bool table_in_reach() const;
   bool holds_enough_disks() const;
   void watch_reach();
+  bool meets_newcomer();
   bool awaits_disks();
   bool has_heard_all();
   void take_as_whole();
@@ -80,6 +88,7 @@ class Readiness {
   Time reached_most_ = Time::min();  // last
   std::optional<Time> disks_awaited_since_;
   std::vector<Anchor> unread_disks_;
+  boost::container::flat_set<uint32_t> met_;  // by hardware address, until it is ready; at most kMaxAnchors
 };
 
 }  // namespace tidemesh::table

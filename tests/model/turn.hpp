@@ -28,6 +28,7 @@ class Turn final : public ownership::Environment {
   RouterId self() const override { return router_->id; }
   const Settings& settings() const override;
   const ownership::Ring& ring() const override { return router_->ring; }
+  const ownership::Lapses& lapses() const override { return router_->ownership.lapses; }
   Time now() const override { return world_.now; }
   table::Stamp stamp() const override;
   table::Reading reading_at(Time time) const override { return recalled({.until = time}).deadline; }
@@ -68,7 +69,7 @@ class Turn final : public ownership::Environment {
   void offer(Mac phone, Ipv4 address) override;
   void ack(Mac phone, Ipv4 address, Seconds lease) override;
   void nak(Mac phone) override;
-  void report_full() override {}
+  void report_shortage(ownership::Shortage /*shortage*/) override {}
   void report_loans_full() override {}
   void report_barred(Mac /*phone*/, Ipv4 /*address*/) override {}
 

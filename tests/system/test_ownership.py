@@ -213,7 +213,8 @@ def test_a_lease_that_ran_out_does_not_come_back_from_a_disk_and_win(net: Networ
     detour.mend()
     wait_for("the lease to be known", lambda: knows(routers[5], first.address))
     first.phone.leave()
-    witness.kill()
+    # The witness goes on running, since the address would rest for minutes while a router is away.
+    shutil.copytree(witness.folder / "state", witness.folder / "old")
     wait_for("the lease to run out", lambda: not knows(routers[5], first.address), timeout=60)
 
     owner, peer = Owner(net, routers[5]), net.phone("peer", routers[3])
@@ -224,6 +225,9 @@ def test_a_lease_that_ran_out_does_not_come_back_from_a_disk_and_win(net: Networ
     first.phone.mac = first.station.mac
     first.phone.associate(routers[8])
     assert owner.renews()
+    witness.kill()
+    shutil.rmtree(witness.folder / "state")
+    shutil.move(witness.folder / "old", witness.folder / "state")
     witness.start()
     wait_for("the old lease to come back, or be dropped", lambda: "ready" in witness.daemon.output() or any(
         lease["phone"] == first.station.mac for lease in routers[8].ctl("leases")))

@@ -49,6 +49,25 @@ TEST(LeaseSaved, ForbidsItAtOnceUnlessItsStewardHasJustChanged) {
   }
 }
 
+TEST(LeaseSaved, ForbidsItThoughALinkHasJustChanged) {
+  Trial trial(13, R"({"t": 19, "do": "degrade", "links": [[4, 5]], "delay_ms": 10000})");
+  trial.acks(20s, 0, 1, kTentative).asking = Asking::renew;
+  trial.acks(20100ms, 1, 11, kTentative).asking = Asking::reboot;
+  EXPECT_EQ(trial.violations(Check::lease_saved), 1);
+}
+
+TEST(SmallFragment, CallsNoPoolFullThatHasAFreeAddress) {
+  for (const uint32_t leases : {12, 13}) {
+    Trial trial(2, split(1, 90, 0));
+    trial.scenario.pool = Prefix::of(kAddress, 28);
+    for (uint32_t i = 0; i < leases; ++i)
+      trial.acks(2s + 10ms * i, 0, 0, kTentative).address = Ipv4{0x64400002 + i};
+    trial.record.notices.push_back(
+        {.t = 20s, .router = 0, .kind = EventKind::problem, .detail = "the pool 100.64.0.0/28 is full"});
+    EXPECT_EQ(says(trial, "calls the pool full"), leases == 12);
+  }
+}
+
 TEST(SmallFragment, LeavesANamedAddressTentativeOnlyWhileItsOwnerIsAway) {
   for (const RouterIndex away : {kOwner, RouterIndex{12}}) {
     Trial trial(13, dies(1, away));

@@ -85,7 +85,8 @@ TEST_F(Fields, SurviveTheFlood) {
 
 TEST_F(Fields, SurviveTheWayToAWitness) {
   EXPECT_TRUE(rc::check([&] {
-    const Claim record = any_grant();
+    Claim record = any_grant();
+    if (*rc::gen::arbitrary<bool>()) record.deadline = clock.reading_at(record.until);
     const Buffer sent = encode(Keep{1, record, record.until - context.now});
     Reader in(sent);
     Keep keep = std::get<Keep>(decode<Witness::Message>(static_cast<Topic>(in.u8()), in).value());

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "leasing/store.hpp"
 #include "unit/roaming/street.hpp"
 
@@ -138,14 +136,30 @@ TEST_F(TenRouters, RememberALeaseThatHasJustComeAfterAQuietSpell) {
   EXPECT_TRUE(known());
 }
 
-using LeasesExpectedToFail = TenRouters;
+TEST_F(TenRouters, WriteTheirCopiesAtOnceWhenOneOfThemIsLost) {
+  for (uint16_t number = 1; number <= 30; ++number) {
+    join(number, address(100 + number), 0);
+    run(300ms);
+  }
+  const Buffer before = posts[9].copy;
+  ASSERT_TRUE(run_until(2s, [&] { return posts[9].copy != before; }));
+  const Phone& guest = join(99, address(100), 0);
+  const auto known = [&] { return !posts[9].router->leases(guest.mac).empty(); };
+  ASSERT_TRUE(run_until(1s, known));
+  cut(8);
+  ASSERT_TRUE(run_until(5s, [&] { return posts[9].router->status().routers < 10; }));
+  run(10ms);
+  black_out_the_last_alone();
+  EXPECT_TRUE(known());
+}
 
-TEST_F(LeasesExpectedToFail, ASideRemembersALeaseThatItHadNoTimeToWrite) {
+TEST_F(TenRouters, GetBackAtTheMergeALeaseThatTheyHadNoTimeToWrite) {
   const Phone& guest = join(2, address(101), 0);
   const auto known = [&] { return !posts[9].router->leases(guest.mac).empty(); };
   ASSERT_TRUE(run_until(1s, known));
   black_out_the_last_alone();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(known()), "known");
+  mend(8);
+  EXPECT_TRUE(run_until(10s, known));
 }
 
 TEST_F(TenRouters, RememberTheirLeasesThoughThePoolGrows) {

@@ -60,6 +60,24 @@ struct Life : test::RecordingHost {
   bool replaced = false;  // by the last write
 };
 
+TEST(Store, ALapseOutlastsRestartsForAsLongAsItsAddressRests) {
+  Buffer disk;
+  {
+    Life life(disk);
+    ASSERT_TRUE(life.sync({life.lease(0, 10s)}));
+    life.context.now += 1min;
+    ASSERT_TRUE(life.sync({life.lease(1)}));
+  }
+  // Each life's first write replaces the file.
+  for (const size_t lapses : {1, 1, 1, 0}) {
+    Life life(disk);
+    EXPECT_EQ(life.store.lapsed().size(), lapses);
+    EXPECT_EQ(life.store.recall().size(), 1U);
+    life.context.now += 50s;
+    ASSERT_TRUE(life.sync({life.lease(1)}));
+  }
+}
+
 TEST(Store, DowntimeDoesNotCountButUptimeDoes) {
   Buffer disk;
   {

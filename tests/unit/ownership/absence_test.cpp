@@ -36,7 +36,7 @@ TEST_F(Absence, AnAbsentRoutersAddressGoesOutOnlyAfterMinutesAndWithNoGeneration
   part(kLongestTransit - 10s);
   ask(Kind::commit);
   EXPECT_THAT(acks, IsEmpty());
-  EXPECT_TRUE(pool_full);
+  EXPECT_EQ(shortage, Shortage::owners_absent);
   pass(20s);
   ask(Kind::commit, std::nullopt, 2);
   ASSERT_THAT(acks, ElementsAre(2min));

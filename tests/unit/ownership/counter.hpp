@@ -65,6 +65,7 @@ class Counter : public testing::Test, public Environment {
   RouterId self() const override { return kSelf; }
   const Settings& settings() const override { return chosen; }
   const Ring& ring() const override { return seats; }
+  const Lapses& lapses() const override { return rules.lapses; }
   Time now() const override { return time; }
   Stamp stamp() const override { return (time - Time{}) / table::Ticks(1); }
   table::Reading reading_at(Time when) const override {
@@ -108,7 +109,7 @@ class Counter : public testing::Test, public Environment {
   void offer(Mac /*phone*/, Ipv4 address) override { offers.push_back(address); }
   void ack(Mac /*phone*/, Ipv4 /*address*/, Seconds lease) override { acks.push_back(lease); }
   void nak(Mac /*phone*/) override { ++naks; }
-  void report_full() override { pool_full = true; }
+  void report_shortage(Shortage why) override { shortage = why; }
   void report_loans_full() override { loans_full = true; }
   void report_barred(Mac /*phone*/, Ipv4 /*address*/) override {}
 
@@ -126,7 +127,7 @@ class Counter : public testing::Test, public Environment {
   std::vector<Ipv4> offers;
   std::vector<Seconds> acks;
   int naks = 0;
-  bool pool_full = false;
+  std::optional<Shortage> shortage;
   bool loans_full = false;
 
  private:

@@ -149,7 +149,7 @@ TEST_F(LastAddress, IsAskedForAgainThoughOtherPhonesFindThePoolFull) {
     }
     pass(10ms);
   }
-  ASSERT_TRUE(pool_full);
+  ASSERT_EQ(shortage, Shortage::on_loan);
   EXPECT_GE(repeats, 3U);
 }
 

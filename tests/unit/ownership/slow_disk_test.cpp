@@ -32,6 +32,28 @@ TEST_F(SlowDisk, ANewTransactionTakesOverTheSaveThatIsUnderWay) {
   EXPECT_THAT(acks, testing::ElementsAre(2min));
 }
 
+TEST_F(SlowDisk, APhoneThatReconnectsIsToldTheTimeThatItsLeaseHasLeft) {
+  start();
+  claims = {{table::until_for(time, 40min), address_of(kSelf), 7, 7, 0, kPhone, Claim::State::firm}};
+  ask(Kind::init_reboot, address_of(kSelf));
+  pass(2400ms);
+  EXPECT_THAT(acks, testing::IsEmpty());
+  pass(200ms);
+  EXPECT_THAT(acks, testing::ElementsAre(40min - 3s));
+  finish_the_first_save();
+  EXPECT_EQ(acks.size(), 1U);
+  EXPECT_GT(standing(kPhone, address_of(kSelf)).lapses, time + 59min);
+}
+
+TEST_F(SlowDisk, NoTimeIsToldThatOnlyADiskVouchesFor) {
+  start();
+  claims = {{table::until_for(time, 40min), address_of(kSelf), 7, 7, 0, kPhone, Claim::State::firm}};
+  claims[0].deadline = reading_at(claims[0].until);
+  ask(Kind::init_reboot, address_of(kSelf));
+  pass(5s);
+  EXPECT_THAT(acks, testing::IsEmpty());
+}
+
 // Its phone counts from the ACK, which may come all but a margin after the claim was made.
 TEST_F(SlowDisk, AFirmLeaseStaysFirmAtADiscoverInItsLastMoment) {
   chosen.lease = 30s;

@@ -1,0 +1,54 @@
+#include "ownership/lapses.hpp"
+
+#include "ownership/environment.hpp"
+
+namespace tidemesh::ownership {
+namespace {
+
+constexpr Duration kSweepEvery = 10s;
+
+bool heard_everyone(const Environment& env) {
+  return !env.keeps(Safeguard::long_rest) || (env.ring().all_merged(env.now()) && env.in_step());
+}
+
+Lapse lapse_of(const Environment& env, const Claim& record) {
+  return {record.address, record.phone, record.lapses() + kLongestTransit - env.now()};
+}
+
+}  // namespace
+
+void Lapses::on_spent(const Environment& env, const Claim& record) {
+  if (!record.ended()) add(env, lapse_of(env, record));
+}
+
+void Lapses::add(const Environment& env, const Lapse& lapse) {
+  if (heard_everyone(env)) return resting_.clear();
+  if (env.now() >= next_sweep_) {
+    std::erase_if(resting_, [&](const auto& entry) { return entry.second.until <= env.now(); });
+    next_sweep_ = env.now() + kSweepEvery;
+  }
+  if (lapse.rest <= 0s || !env.ring().contains(lapse.address)) return;
+  const Rest rest{env.now() + std::min(lapse.rest, kLongestTransit), lapse.phone};
+  Rest& known = resting_.try_emplace(lapse.address, rest).first->second;
+  if (rest.until > known.until) known = rest;
+}
+
+std::optional<Lapse> Lapses::at(const Environment& env, Ipv4 address) const {
+  if (heard_everyone(env)) return std::nullopt;
+  Lapse latest;
+  if (const auto found = resting_.find(address); found != resting_.end())
+    latest = {address, found->second.phone, found->second.until - env.now()};
+  // The table keeps a record for some seconds after its lease.
+  for (const Claim& record : env.claims_at(address)) {
+    if (!record.ended() && !record.live(env.now()) && lapse_of(env, record).rest > latest.rest)
+      latest = lapse_of(env, record);
+  }
+  return latest.rest > 0s ? std::optional(latest) : std::nullopt;
+}
+
+bool Lapses::bars(const Environment& env, Ipv4 address, Mac phone) const {
+  const auto lapse = at(env, address);
+  return lapse && lapse->phone != phone;
+}
+
+}  // namespace tidemesh::ownership
