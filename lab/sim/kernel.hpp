@@ -67,6 +67,7 @@ class Kernel {
   void route(Frame frame);
   bool passes_outward(const Packet& packet);
   bool translates(const Packet& packet) const { return facts_.nat && !packet.v6; }
+  void send_to_host(Port port, Bytes frame);
   void enqueue(Frame frame);
   void dequeue();
 

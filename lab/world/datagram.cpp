@@ -1,5 +1,7 @@
 #include "world/datagram.hpp"
 
+#include <boost/endian/conversion.hpp>
+
 namespace tidemesh::lab {
 namespace {
 
@@ -24,8 +26,12 @@ Buffer datagram_frame(const Packet& header, const Datagram& datagram, size_t byt
 
 void count_replay(Buffer& frame) {
   const auto packet = parse_packet(frame);
-  if (packet && parse_datagram(*packet))
-    ++frame[parse_udp(*packet)->payload.data() - frame.data() + kReplaysAt];
+  if (!packet || !parse_datagram(*packet)) return;
+  uint8_t* payload = &frame[parse_udp(*packet).value().payload.data() - frame.data()];
+  ++payload[kReplaysAt];
+  // That is a word's first byte, and the checksum falls by as much (RFC 1624).
+  const uint16_t sum = boost::endian::load_big_u16(payload - 2);
+  if (sum != 0) boost::endian::store_big_u16(payload - 2, sum > 0x100 ? sum - 0x100 : sum + 0xfeff);
 }
 
 std::optional<Datagram> parse_datagram(const Packet& packet) {

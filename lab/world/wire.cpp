@@ -32,7 +32,8 @@ Address load(const uint8_t* at) {
 
 // RFC 1071.
 uint16_t checksum(Bytes bytes, uint32_t sum = 0) {
-  for (size_t i = 0; i < bytes.size(); ++i) sum += i % 2 == 0 ? bytes[i] << 8 : bytes[i];
+  for (size_t i = 0; i + 1 < bytes.size(); i += 2) sum += load_big_u16(&bytes[i]);
+  if (bytes.size() % 2 != 0) sum += bytes.back() << 8;
   while (sum > 0xffff) sum = (sum & 0xffff) + (sum >> 16);
   return ~sum;
 }
@@ -121,6 +122,20 @@ std::optional<Packet> parse_packet(Bytes frame) {
   }
   if (header > option) packet.wrapping = ip.first(header).subspan(option + kFraming);
   return packet;
+}
+
+bool has_right_checksums(Bytes frame) {
+  const std::optional<Packet> packet = parse_packet(frame);
+  if (!packet) return true;
+  const Bytes payload = packet->payload;
+  const Bytes header(&frame[kEthernetHeader], payload.data());
+  if (!packet->v6 && checksum(header) != 0) return false;
+  if (packet->protocol == Protocol::icmp) return checksum(payload) == 0;
+  const bool unsummed = parse_udp(*packet) && load_big_u16(&payload[6]) == 0;
+  const Bytes addresses = packet->v6 ? header.subspan(8, 32) : header.subspan(12, 8);
+  const uint32_t pseudo_header =
+      (checksum(addresses) ^ 0xffff) + static_cast<uint32_t>(packet->protocol) + payload.size();
+  return unsummed || checksum(payload, pseudo_header) == 0;
 }
 
 std::optional<Udp> parse_udp(const Packet& packet) {

@@ -59,6 +59,8 @@ void readdress(Buffer& frame, Mac to, Mac from);
 void set_ttl(Buffer& frame, bool v6, uint8_t ttl);
 
 std::optional<Packet> parse_packet(Bytes frame);
+// True of a frame that is not IP. A fragment's are wrong.
+bool has_right_checksums(Bytes frame);
 std::optional<Udp> parse_udp(const Packet& packet);
 std::optional<Arp> parse_arp(Bytes frame);
 

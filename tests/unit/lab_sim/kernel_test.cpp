@@ -162,6 +162,18 @@ TEST_F(Kernels, TheLabReadsAProbeThroughEitherWrappingInEitherFamily) {
   }
 }
 
+TEST_F(Kernels, NoPhoneIsGivenAWrongChecksum) {
+  at(0).deliver_host(kAddress, kPhone);
+  for (const bool v6 : {false, true}) {
+    Buffer frame = datagram_frame(
+        {radio_mac(0), {}, v6, kInternetIpv4, kAddress, kInternetIpv6, from_phone().source6}, {}, 161);
+    count_replay(frame);
+    EXPECT_FALSE(rigs[0].pass(Port::radio, frame).empty());
+    ++frame.back();
+    EXPECT_THROW(rigs[0].pass(Port::radio, frame), std::logic_error);
+  }
+}
+
 TEST_F(Kernels, ALoopIsTimedFromTheChangeThatMakesItToTheOneThatEndsIt) {
   for (Rig& rig : rigs) rig.kernel.newest().anchor_host(kAddress, 1);
   at(0).route_anchor(1, via(1));
