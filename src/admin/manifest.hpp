@@ -24,7 +24,8 @@ struct Manifest {
 
   struct Part {
     static constexpr uint32_t kSettings = 0;
-    uint32_t processor = kSettings;  // for which it is a program
+    static constexpr uint32_t kRecords = 1;  // signed and packed, for when the last wave opens
+    uint32_t processor = kSettings;          // for which it is a program
     uint32_t size = 0;
     auto fields() { return std::tie(processor, size); }
   };

@@ -92,7 +92,6 @@ std::optional<Record> Membership::pass_key_on(uint32_t router) {
 
 std::vector<Buffer> Membership::hand_to(uint32_t router) {
   const std::optional<records::Member> member = records::find_member(records_, router);
-  if (member && member->revoked) return {};
   const std::optional<Record> order = records_.find({Kind::switch_order, context_.switch_ordered()});
   if (!member && !order) return {};
   Time& next =
@@ -103,6 +102,11 @@ std::vector<Buffer> Membership::hand_to(uint32_t router) {
   const auto hand = [&](const std::optional<Record>& record) {
     if (record) handed.push_back(pack_alone(*record));
   };
+  // By that, one that has been recovered knows the key that it is given by hand.
+  if (member && member->revoked) {
+    hand(records_.find(records::kKeyChange));
+    return handed;
+  }
   if (member) {
     look_at_members();
     // It is to know whom to shut out before it has a link to the district.

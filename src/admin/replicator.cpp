@@ -52,7 +52,7 @@ Duration Replicator::clock() const { return std::chrono::floor<std::chrono::mill
 void Replicator::on_neighbour_up(NeighbourId neighbour) {
   peers_.erase(neighbour);
   peers_.try_emplace(neighbour);
-  if (records_.sum() != 0 || records_.epoch()) send_digest(neighbour, true);
+  if (records_.sum() != 0 || records_.epoch() || signer_) send_digest(neighbour, true);
 }
 
 void Replicator::send_digest(NeighbourId to, bool wants_yours) {
@@ -73,12 +73,13 @@ void Replicator::on_message(NeighbourId from, const Digest& digest) {
   hear_clocks(from, digest.clock, digest.stamp);
   Peer& peer = peers_.at(from);
   if (digest.wants_yours) peer.pull_heard.reset();
+  peer.gave_digest = true;
   peer.unlike_sum.reset();
   peer.owed_clock |= clock() - digest.clock > kWorthTelling || differ(records_.stamp(), digest.stamp);
+  if (digest.wants_yours) send_digest(from, false);
   if (digest.sum == records_.sum()) return;
   const bool under_way = peer.pull_heard && digest.sum == peer.pulled_sum;
   if (digest.sum != 0 && !under_way) peer.unlike_sum = digest.sum;
-  if (digest.wants_yours) send_digest(from, false);
 }
 
 void Replicator::on_message(NeighbourId from, const Pull& pull) {
@@ -110,7 +111,11 @@ void Replicator::on_message(NeighbourId from, const Records& message) {
   if (message.cause == Records::Cause::pulled && peer.pull_heard) peer.pull_heard = context_.now;
   if (message.cause == Records::Cause::last_pulled) peer.pull_heard.reset();
   records::Unpacker in(message.packed);
-  if (const Record* record = in.next(); record != nullptr && message.rush && message.rush->hops_left > 0)
+  const Record* record = in.next();
+  // A pull is answered in order of name, so admissions come last.
+  has_pulled_orders_ |= message.cause == Records::Cause::last_pulled ||
+                        (source_was_pulled_ && record != nullptr && record->is_admission());
+  if (record != nullptr && message.rush && message.rush->hops_left > 0)
     rush(record->name, {message.rush->to, static_cast<uint8_t>(message.rush->hops_left - 1)});
 }
 
@@ -168,10 +173,9 @@ bool Replicator::catching_up() const {
   return busy_ && std::ranges::any_of(peers_, [](const auto& each) { return each.second.may_have_more(); });
 }
 
-bool Replicator::copying() const {
-  return busy_ && std::ranges::any_of(peers_, [](const auto& each) {
-           const Peer& peer = each.second;
-           return peer.may_have_more() || peer.owed_now || peer.owed_digest || peer.pulled_from;
+bool Replicator::awaits_orders() const {
+  return signer_ && !has_pulled_orders_ && std::ranges::any_of(peers_, [](const auto& each) {
+           return !each.second.gave_digest || each.second.may_have_more();
          });
 }
 

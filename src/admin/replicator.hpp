@@ -74,8 +74,9 @@ class Replicator final : records::RecordSet::Watcher {
   void rush(const records::Name& name, Rush way);
   // A neighbour may have records that this router lacks.
   bool catching_up() const;
-  // That, or a neighbour is waiting for some from this one.
-  bool copying() const;
+  // For a router that has just started, in a district with an operator's key: no neighbour has yet given it
+  // the operator's orders, and one still may.
+  bool awaits_orders() const;
   // For a record that cannot wait for the rest of the catch-up.
   void ask_for(const records::Name& name);
   // It needs no timer, since a router is polled for each Hello.
@@ -99,6 +100,7 @@ class Replicator final : records::RecordSet::Watcher {
     std::bitset<records::RecordSet::kSlots> pulled_slots;
     std::optional<records::Name> pulled_from;  // while its pull is being answered
     // What this router is to get.
+    bool gave_digest = false;
     std::optional<uint32_t> unlike_sum;  // its digest, until this router pulls
     std::optional<uint32_t> pulled_sum;  // and from then on
     std::optional<Time> pull_heard;      // when this router's pull last made progress
@@ -131,6 +133,7 @@ class Replicator final : records::RecordSet::Watcher {
   Peer* source_ = nullptr;                  // of the records that are being merged
   const records::Record* heard_ = nullptr;  // the one in hand
   bool source_was_pulled_ = false;
+  bool has_pulled_orders_ = false;
   Time news_due_ = Time::min();
   bool busy_ = false;  // some peer may be
 };

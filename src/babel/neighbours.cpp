@@ -127,7 +127,13 @@ void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, By
   lateness_.on_late(context_.now, context_.now - (multicast ? read_by(arrived) : arrived));
   const auto tlvs = parse_body(envelope->body);
   if (!tlvs) return context_.count("babel_malformed");
-  if (!from_another_router(from, *tlvs) || shut_out(from, to, *envelope, *tlvs)) return;
+  if (!from_another_router(from, *tlvs)) return;
+  if (multicast) take_handed(*tlvs);
+  // Its sender may be a thief, so it opens no link and says nothing. It only keeps a member's link alive, and
+  // phones' packets flowing, until that member has been handed the new key.
+  const bool muted = has_only_outgoing_key(from, to, *envelope);
+  if (muted && multicast) hand_records(*interface, *tlvs);
+  if (muted && !is_open_to_member(from, *tlvs)) return note_stranger(from, "babel_bad_mac", "different key");
   if (from.address == interface->address())
     return note_stranger(from, "babel_same_address", "has this router's link-local address");
 
@@ -141,7 +147,7 @@ void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, By
   context_.host.forwarding().on_authentic(from, true);
   read_link_tlvs(*neighbour, arrived, interface->address(), *tlvs);
   if (std::exchange(neighbour->awaited, false) && neighbour->up()) observer_.on_changed(*neighbour, true);
-  if (neighbour->up()) observer_.on_tlvs(*neighbour, *tlvs, multicast);
+  if (neighbour->up() && !muted) observer_.on_tlvs(*neighbour, *tlvs, multicast);
 }
 
 // When a router that keeps up reads a routine packet, at the latest.
@@ -203,21 +209,19 @@ bool Neighbours::check_mac(const NextHop& from, const Ipv6& to, const Envelope& 
   return false;
 }
 
-// Members may need a revoked key for a while, but it lets nobody else in.
-bool Neighbours::shut_out(const NextHop& from, const Ipv6& to, const Envelope& envelope,
-                          const std::vector<Tlv>& tlvs) {
+bool Neighbours::has_only_outgoing_key(const NextHop& from, const Ipv6& to, const Envelope& envelope) const {
   const Settings& settings = context_.settings;
-  if (settings.members_only_keys.empty()) return false;
-  const auto* sender = babel::find<Identity>(tlvs);
+  if (settings.outgoing_keys == 0) return false;
+  Settings current{.keys = settings.keys, .mac_algorithm = settings.mac_algorithm};
+  current.keys.resize(settings.keys.size() - settings.outgoing_keys);
+  return !authentic(current, from.address, to, envelope);
+}
+
+bool Neighbours::is_open_to_member(const NextHop& from, const std::vector<Tlv>& tlvs) const {
   const auto known = std::ranges::find(table_, from, &Neighbour::at);
-  const RouterId id = sender ? sender->id : known != table_.end() ? known->link.id() : RouterId{};
-  if (id == RouterId{} || context_.is_member(id.hardware())) return false;
-  Settings others{.keys = settings.keys, .mac_algorithm = settings.mac_algorithm};
-  for (const Key& key : settings.members_only_keys) std::erase(others.keys, key);
-  if (authentic(others, from.address, to, envelope)) return false;
-  forget_if([&](const Neighbour& neighbour) { return neighbour.at == from; });
-  note_stranger(from, "babel_bad_mac", "different key");
-  return true;
+  const auto* sender = babel::find<Identity>(tlvs);
+  return known != table_.end() && known->open && (!sender || sender->id == known->link.id()) &&
+         context_.is_member(known->link.id().hardware());
 }
 
 // A switch may change the MAC's algorithm, and a router that missed it must still hear of
@@ -226,7 +230,8 @@ void Neighbours::overhear(const NextHop& from, const Ipv6& to, const Envelope& e
   if (to != kAllRouters || context_.settings.keys.empty()) return;
   const auto tlvs = parse_body(envelope.body);
   if (!tlvs) return;
-  trade_records(*find_interface(from.interface), *tlvs);
+  take_handed(*tlvs);
+  hand_records(*find_interface(from.interface), *tlvs);
   const auto* switched = babel::find<Switched>(*tlvs);
   if (!switched) return;
   for (const MacAlgorithm algorithm : {MacAlgorithm::blake2s128, MacAlgorithm::hmac_sha256}) {
@@ -237,13 +242,16 @@ void Neighbours::overhear(const NextHop& from, const Ipv6& to, const Envelope& e
 }
 
 // Nothing here is believed: a record speaks by its signature, and a sealed key is of use only to its router.
-void Neighbours::trade_records(Interface& interface, const std::vector<Tlv>& tlvs) {
+void Neighbours::take_handed(const std::vector<Tlv>& tlvs) {
   if (!context_.settings.operator_key) return;
   for (const Tlv& tlv : tlvs) {
     if (const auto* handed = std::get_if<Handed>(&tlv)) context_.on_handed(handed->record);
   }
+}
+
+void Neighbours::hand_records(Interface& interface, const std::vector<Tlv>& tlvs) {
   const auto* sender = babel::find<Identity>(tlvs);
-  if (!sender) return;
+  if (!sender || !context_.settings.operator_key) return;
   Writer chunk;
   for (const Buffer& record : context_.hand_to(sender->id.hardware())) write(chunk, Handed{record});
   if (!chunk.empty()) enqueue(interface.multicast, chunk.take());
@@ -354,7 +362,7 @@ void Neighbours::read_link_tlvs(Neighbour& neighbour, Time arrived, const Ipv6& 
     link.on_stock_restart(now);
     publish(neighbour);
   }
-  if (!neighbour.foreign.empty()) trade_records(*neighbour.interface, tlvs);
+  if (!neighbour.foreign.empty()) hand_records(*neighbour.interface, tlvs);
   // From any other neighbour the order comes as a notice, with its terms.
   if (const auto* switched = babel::find<Switched>(tlvs); switched != nullptr && !neighbour.foreign.empty())
     context_.switch_heard = switched->change;

@@ -98,9 +98,11 @@ class Neighbours {
   void count_hello(Neighbour& neighbour, const Hello& hello);
   void note_heard(Neighbour& neighbour, const std::vector<Tlv>& tlvs) const;
   bool check_mac(const NextHop& from, const Ipv6& to, const Envelope& envelope);
-  bool shut_out(const NextHop& from, const Ipv6& to, const Envelope& envelope, const std::vector<Tlv>& tlvs);
+  bool has_only_outgoing_key(const NextHop& from, const Ipv6& to, const Envelope& envelope) const;
+  bool is_open_to_member(const NextHop& from, const std::vector<Tlv>& tlvs) const;
   bool check_freshness(Neighbour& neighbour, const std::vector<Tlv>& tlvs, bool multicast);
-  void trade_records(Interface& interface, const std::vector<Tlv>& tlvs);
+  void take_handed(const std::vector<Tlv>& tlvs);
+  void hand_records(Interface& interface, const std::vector<Tlv>& tlvs);
   void overhear(const NextHop& from, const Ipv6& to, const Envelope& envelope);
   void note_stranger(const NextHop& at, std::string_view counter, std::string_view note);
   void read_link_tlvs(Neighbour& neighbour, Time arrived, const Ipv6& self, const std::vector<Tlv>& tlvs);

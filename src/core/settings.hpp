@@ -75,8 +75,8 @@ struct Position {
 struct Settings {
   Pool pool;
   RouteMode routes = RouteMode::anchored;
-  std::vector<Key> keys;  // packets are signed with each and accepted under any; none turns RFC 8967 off
-  std::vector<Key> members_only_keys;  // those of `keys` that a revoked router may have too
+  std::vector<Key> keys;     // packets are signed with each and accepted under any; none turns RFC 8967 off
+  size_t outgoing_keys = 0;  // so many of the last of those have been replaced, and a thief may have them
   MacAlgorithm mac_algorithm = MacAlgorithm::blake2s128;
   Seconds lease = 1h;
   std::vector<Ipv4> dns;

@@ -58,9 +58,7 @@ uint32_t version_after(const std::vector<Record>& known) {
   return version;
 }
 
-uint32_t number_in(const Json& hex) { return std::stoul(hex.get<std::string>(), nullptr, 16); }
-
-uint32_t id_of(const Json& router) { return number_in(router.at("id")); }
+uint32_t id_of(const Json& router) { return std::stoul(router.at("id").get<std::string>(), nullptr, 16); }
 
 std::string name_of(const Json& router) { return router.at(router.at("name").is_null() ? "id" : "name"); }
 
@@ -162,9 +160,6 @@ std::vector<Json> Signer::enrol(const std::vector<std::string>& ids) const {
     if (kind <= Kind::exposed_key && !signed_by(key_, record)) fresh[record.name] = record;
   }
   if (!fresh.empty()) lines.push_back(remark(fmt::format("earlier records signed: {}", fresh.size())));
-  if (std::ranges::any_of(fresh, [](const auto& each) { return !each.second.signature.empty(); }))
-    lines.push_back(remark(
-        "if the old key signed an update, make and give its bundle again, or new routers will lack it"));
 
   if (members.empty() && !ids.empty()) refuse("the first enrol is for all routers, so give no ids");
   std::set<std::string> unknown(ids.begin(), ids.end());
@@ -220,12 +215,10 @@ std::vector<Json> Signer::revoke(const std::vector<std::string>& routers, bool f
   // A thief can spoil a survey, so --force does without.
   std::map<uint32_t, std::string> stranded;
   std::map<uint32_t, PublicKey> offered;
-  std::set<uint32_t> exposed;
   for (const Json& router : force ? std::vector<Json>() : ask({{"command", "routers"}})) {
     const uint32_t id = id_of(router);
     if (router.at("keys") == Json::array())
       refuse("{} has authentication off, so a new key would shut nobody out", short_id(id));
-    for (const Json& key : router.at("keys")) exposed.insert(number_in(key));
     // One that was revoked, and has been wiped since, offers another key.
     const auto is_thief = [&](const Member& old) {
       return old.revoked && offered_key(router).value_or(old.key) == old.key;
@@ -274,8 +267,6 @@ std::vector<Json> Signer::revoke(const std::vector<std::string>& routers, bool f
   const auto copies =
       std::ranges::count(all, Kind::sealed_key, [](const Record& each) { return each.name.kind; });
   all.push_back(key_change_record(fresh, copies, revoked));
-  for (const uint32_t key : exposed)
-    all.push_back({.name = records::exposed_key(key), .version = fresh.version, .value = "\1"});
   sign_and_send(std::move(all));
   lines.push_back(remark(
       fmt::format("key {} is on its way to {} routers", short_id(admin::fingerprint(fresh.key)), copies)));

@@ -7,6 +7,8 @@
 #include "commands/client.hpp"
 #include "daemon/config.hpp"
 #include "linux/io/process.hpp"
+#include "records/packing.hpp"
+#include "records/signing.hpp"
 #include "upgrade/hold.hpp"
 #include "upgrade/slots.hpp"
 
@@ -80,19 +82,25 @@ Json ask_one(const std::string& socket, const Json& request) {
 void write_bundle(const BundleOrder& order, const SecretKey& secret) {
   // So a package that is named first by mistake is not written over.
   if (!order.file.ends_with(".bundle"))
-    throw std::invalid_argument("name the file to make first, such as 0.5.1.bundle, and then the packages");
+    throw std::invalid_argument("name the file to make first, such as next.bundle, and then the packages");
   const admin::Manifest manifest{.serial = std::chrono::floor<std::chrono::milliseconds>(
                                      std::chrono::system_clock::now().time_since_epoch()),
                                  .label = fs::path(order.file).stem(),
                                  .trial = Seconds(order.trial_s)};
   shell::check_label(manifest.label);
   std::map<uint32_t, Buffer> parts;
-  if (!order.settings.empty()) {
-    const std::string text = shell::read_settings_for_update(order.settings);
-    parts[admin::Manifest::Part::kSettings].assign(text.begin(), text.end());
-  }
+  const shell::UpdateSettings settings =
+      order.settings.empty() ? shell::UpdateSettings() : shell::read_settings_for_update(order.settings);
+  if (!settings.all.empty())
+    parts[admin::Manifest::Part::kSettings].assign(settings.all.begin(), settings.all.end());
+  Writer packed;
+  records::Preceding preceding;
+  for (const records::Record& record : records::settings_records({manifest.serial, settings.for_phones}))
+    pack(packed, preceding, signed_with(secret, record));
+  parts[admin::Manifest::Part::kRecords] = packed.take();
   for (const std::string& package : order.packages) add_program(package, parts);
   os::save_durably(order.file, shell::make_bundle(manifest, parts, secret), 0644);
+  if (settings.all.empty()) os::log("This bundle has no settings, so it ends those of any earlier one.");
 }
 
 Json give_bundle(const std::string& file, const std::string& socket) {

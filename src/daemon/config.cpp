@@ -8,6 +8,7 @@
 #include <charconv>
 
 #include "daemon/config_file.hpp"
+#include "daemon/heard_settings.hpp"
 #include "linux/io/faults.hpp"
 #include "linux/io/text.hpp"
 #include "upgrade/slots.hpp"
@@ -56,6 +57,11 @@ constexpr auto kKeys = std::to_array<std::string_view>({"name",
 constexpr auto kSetUpKeys = std::to_array<std::string_view>(
     {"mesh", "access", "hostapd", "uplink", "uplink_preference", "uplink_check", "uplink_interval_ms", "nat",
      "management", "metrics_listen", "map_listen"});
+
+// Those that need no restart and can cut no router off, so they may travel without a trial.
+constexpr auto kKeysForPhones =
+    std::to_array<std::string_view>({"lease_s", "dns", "portal", "portal_page", "portal_prefixes",
+                                     "open_ports", "open_prefixes", "inbound_from", "isolate_phones"});
 
 constexpr size_t kMaxKeys = 4;
 
@@ -212,9 +218,16 @@ Settings read_settings(const ConfigFile& file) {
   if (const auto value = file.find("routes")) {
     settings.routes = value->one_of({"plain", "anchored"}) == 0 ? RouteMode::plain : RouteMode::anchored;
   }
-  if (const auto value = file.find("lease_s"))
-    settings.lease = Seconds(value->number(4, kLongestLease.count()));
   if (const auto value = file.find("link_kbps")) settings.link_kbps = value->number(64, 100'000'000);
+  return settings;
+}
+
+void read_what_phones_are_told(const ConfigFile& file, Settings& settings) {
+  const auto lease = file.find("lease_s");
+  settings.lease = lease ? Seconds(lease->number(4, kLongestLease.count())) : Settings().lease;
+  settings.dns.clear();
+  settings.dns6.clear();
+  settings.portal.clear();
   if (const auto value = file.find("dns")) {
     for (const Value& item : value->list(8)) {
       const Prefix resolver = resolver_in(item, settings);
@@ -228,7 +241,6 @@ Settings read_settings(const ConfigFile& file) {
     if (!uri || settings.portal.size() > 255)
       value->refuse(R"(must be a URI of at most 255 bytes, such as "https://portal.example/api")");
   }
-  return settings;
 }
 
 // The last three would mean something else to nft.
@@ -405,17 +417,26 @@ uint32_t checksum_of(const ConfigFile& file, const std::vector<Key>& keys) {
   return sum;
 }
 
+// It sets anew all that follows from kKeysForPhones.
+void read_keys_for_phones(const ConfigFile& file, Config& config) {
+  read_what_phones_are_told(file, config.settings);
+  config.open_ports = read_open_ports(file, config.settings);
+  config.border = read_border_policy(file);
+  config.border.open_ports = config.open_ports;
+  config.garden = read_garden_policy(file, config.settings);
+  std::ranges::copy(config.garden.prefixes, std::back_inserter(config.border.open_prefixes));
+  const auto isolate = file.find("isolate_phones");
+  config.isolate_phones = isolate ? isolate->flag() : Config().isolate_phones;
+  config.file = std::make_shared<const ConfigFile>(file);
+}
+
 Config config_in(const ConfigFile& file) {
   Config config{.settings = read_settings(file),
                 .named = file.find("name").has_value(),
                 .interfaces = read_roles(file),
                 .uplink_check = read_uplink_check(file)};
-  config.open_ports = read_open_ports(file, config.settings);
-  config.border = read_border_policy(file);
+  read_keys_for_phones(file, config);
   config.settings.translates = config.border.nat;
-  config.border.open_ports = config.open_ports;
-  config.garden = read_garden_policy(file, config.settings);
-  std::ranges::copy(config.garden.prefixes, std::back_inserter(config.border.open_prefixes));
   if (const auto value = file.find("forwarding"); value && value->one_of({"bpf", "netlink"}) == 1)
     value->refuse("the \"netlink\" back end was removed in 0.5; delete this line");
   if (const auto value = file.find("hostapd")) {
@@ -431,7 +452,6 @@ Config config_in(const ConfigFile& file) {
     if (config.metrics_listen && collide(*config.metrics_listen, *config.map_listen))
       value->refuse("needs another port than metrics_listen");
   }
-  if (const auto value = file.find("isolate_phones")) config.isolate_phones = value->flag();
   if (const auto value = file.find("history_days"))
     config.history = std::chrono::days(value->number(0, 3660));
   if (const auto value = file.find("log_movements")) config.log_movements = value->flag();
@@ -446,7 +466,9 @@ Config read_updated(const std::string& path, const std::string& original) {
   ConfigFile own(path, original, kKeys);
   const Slots::Overrides updates = updates_of(own, original);
   try {
-    return config_in(with_updates(std::move(own), updates));
+    Config config = config_in(with_updates(std::move(own), updates));
+    config.signed_at = updates.serial;
+    return config;
   } catch (const ConfigError& error) {
     if (!updates.stood_in_for) throw;
     // The router must stay in reach of the next update, but may let nobody past a portal.
@@ -460,10 +482,43 @@ Config read_updated(const std::string& path, const std::string& original) {
 }  // namespace
 
 Config read_config(const std::string& path, const std::string& original) {
-  Config config = read_updated(path, original.empty() ? path : original);
+  const std::string& own = original.empty() ? path : original;
+  const Config config = read_updated(path, own);
   // An edit that a power cut tore would keep the daemon from starting.
   for (const std::string& each : {path, config.key_file}) os::try_to_sync(each);
-  return config;
+  return with_district_settings(config, saved_district_settings(Slots(config.state_dir, own).copy()));
+}
+
+Config with_district_settings(Config config, const records::DistrictSettings& district) {
+  if (district.signed_at <= config.signed_at) return config;
+  config.signed_at = district.signed_at;
+  config.misfit.clear();
+  try {
+    ConfigFile file = *config.file;
+    file.override_in_part(ConfigFile::of_text("the district's settings", district.text),
+                          [](std::string_view key) { return std::ranges::count(kKeysForPhones, key) != 0; });
+    Config fresh = config;
+    read_keys_for_phones(file, fresh);
+    return fresh;
+  } catch (const ConfigError& error) {
+    config.misfit = error.what();
+    return config;
+  }
+}
+
+UpdateSettings read_settings_for_update(const std::string& path) {
+  check_keys_of_update(path);
+  // It has every key that another may depend on, and addresses that no district uses.
+  ConfigFile router = ConfigFile::of_text("a router's own settings", R"(
+    pool = "198.18.0.0/30"
+    ipv6 = "2001:2::/62"
+    management = "2001:2:0:ffff::/64"
+    portal_prefixes = ["198.18.0.1"]
+    mesh = ["its-own-mesh"]
+    authentication = false)");
+  router.override_with(path, kKeys);
+  config_in(router);
+  return {read_saved_text(path), ConfigFile(path, path, kKeys).text_of(kKeysForPhones)};
 }
 
 Config with_former_resolvers(Config config, std::vector<Prefix> former) {
@@ -494,8 +549,11 @@ Config read_outline(const std::string& path, const std::string& original, const 
   return config;
 }
 
+std::vector<std::string> overridden_in(const Config& config) { return config.file->overridden(); }
+
 std::vector<std::string> warnings_about(const Config& config) {
-  std::vector<std::string> warnings;
+  std::vector<std::string> warnings = overridden_in(config);
+  if (!config.misfit.empty()) warnings.push_back(config.misfit + "; this router serves no phones");
   const std::string& access = config.interfaces.access;
   if (access.empty()) return warnings;
   if (has_scheme(config.settings.portal, "http://"))

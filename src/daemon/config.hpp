@@ -6,8 +6,11 @@
 #include "core/settings.hpp"
 #include "linux/garden_policy.hpp"
 #include "linux/kernel/interfaces.hpp"
+#include "records/district_settings.hpp"
 
 namespace tidemesh::shell {
+
+class ConfigFile;
 
 struct Endpoint {
   std::optional<Prefix> address;  // none for the management address
@@ -45,6 +48,10 @@ struct Config {
   bool log_movements = false;
   Duration drain = kUsualDrain;
   std::string key_file;  // empty with no authentication
+
+  std::shared_ptr<const ConfigFile> file;  // as it was read, with its overrides
+  Duration signed_at{};                    // the settings for phones, unless they are the file's own
+  std::string misfit;                      // why this router cannot obey those
 };
 
 // Its text is "FILE:LINE: cause".
@@ -53,8 +60,11 @@ struct ConfigError : std::runtime_error {
 };
 
 // If the file is a copy, its relative paths start from beside the `original`. The settings of the update
-// in use override it.
+// in use override it, and then the district's as they were last saved.
 Config read_config(const std::string& path, const std::string& original = {});
+
+// Unless it has later ones. This reads no file.
+Config with_district_settings(Config config, const records::DistrictSettings& district);
 
 // What the guards go by: these resolvers are open too.
 Config with_former_resolvers(Config config, std::vector<Prefix> former);
@@ -65,8 +75,12 @@ Config read_paths(const std::string& path, const std::string& original);
 // The same two, whatever other keys the file has. Nothing if it cannot be read.
 std::optional<Config> places_in(const std::string& path);
 
-// The file's text, unless it has a key that no update may set. The new program judges the rest.
-std::string read_settings_for_update(const std::string& path);
+struct UpdateSettings {
+  std::string all;
+  std::string for_phones;
+};
+// Throws if no router would take them.
+UpdateSettings read_settings_for_update(const std::string& path);
 
 // Only the pools, the paths, the ports and the checksum with those keys, which a change is compared with. The
 // rest may be settings that an earlier release took and this one refuses.
@@ -74,6 +88,9 @@ Config read_outline(const std::string& path, const std::string& original, const 
 
 // What is allowed but is most likely a mistake, on this machine as it is now.
 std::vector<std::string> warnings_about(const Config& config);
+
+// A sentence for each key whose value in the router's own file is not used.
+std::vector<std::string> overridden_in(const Config& config);
 
 // The first key that differs and cannot be reloaded.
 std::optional<std::string_view> needs_restart(const Config& old, const Config& fresh);

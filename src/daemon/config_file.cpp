@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 #include <strings.h>
 
+#include <nlohmann/json.hpp>
+
 #include "linux/io/text.hpp"
 
 namespace tidemesh::shell {
@@ -38,12 +40,28 @@ std::string meaning_of(const toml::node& value) {
   return value.is_number() ? fmt::format("{}", value.value_or(0.0)) : value.value_or(std::string());
 }
 
+// For every type that a key takes, JSON is also TOML.
+nlohmann::json json_of(const toml::node& value) {
+  if (const toml::array* list = value.as_array()) {
+    nlohmann::json items = nlohmann::json::array();
+    for (const toml::node& item : *list) items.push_back(json_of(item));
+    return items;
+  }
+  if (value.is_boolean()) return value.value_or(false);
+  if (value.is_integer()) return value.value_or(int64_t{});
+  return value.value_or(std::string());
+}
+
 std::string folder_with_slash(const std::string& path) { return path.substr(0, path.rfind('/') + 1); }
 
-toml::table parse_file(const std::string& path) try {
-  return toml::parse(with_few_dots(read_saved_text(path), path));
+toml::table parse_text(const std::string& name, std::string text) try {
+  return toml::parse(with_few_dots(std::move(text), name));
 } catch (const toml::parse_error& error) {
-  refuse_at(path, error.source(), error.description());
+  refuse_at(name, error.source(), error.description());
+}
+
+toml::table parse_file(const std::string& path) try {
+  return parse_text(path, read_saved_text(path));
 } catch (const std::system_error& error) {
   throw ConfigError(error.what());
 }
@@ -114,43 +132,71 @@ size_t Value::one_of(std::initializer_list<std::string_view> words) const {
   return found - words.begin();
 }
 
-ConfigFile::ConfigFile(const std::string& path, const std::string& original)
-    : source_{path, folder_with_slash(original)}, table_(parse_file(path)) {}
+ConfigFile::ConfigFile(Source source, toml::table table)
+    : source_(std::move(source)), table_(std::make_shared<const toml::table>(std::move(table))) {}
 
 ConfigFile::ConfigFile(const std::string& path, const std::string& original,
                        std::span<const std::string_view> keys)
-    : ConfigFile(path, original) {
-  for (const auto& [key, value] : table_) {
+    : ConfigFile({path, folder_with_slash(original)}, parse_file(path)) {
+  for (const auto& [key, value] : *table_) {
     if (std::ranges::count(keys, key.str()) != 0) continue;
     refuse_at(path, key.source(),
               fmt::format(R"(unknown key "{}"; the keys are {})", key.str(), fmt::join(keys, ", ")));
   }
 }
 
-void ConfigFile::override_with(const std::string& path, std::span<const std::string_view> keys) {
-  overrides_.emplace_back(path, source_.folder, keys);
+ConfigFile ConfigFile::of_text(const std::string& name, std::string text) {
+  return {{name, ""}, parse_text(name, std::move(text))};
 }
 
-void ConfigFile::override_in_part(const std::string& path,
-                                  const std::function<bool(std::string_view)>& wanted) {
-  ConfigFile file(path, source_.folder);
-  for (auto each = file.table_.begin(); each != file.table_.end();)
-    each = wanted(each->first.str()) ? std::next(each) : file.table_.erase(each);
-  overrides_.push_back(std::move(file));
+void ConfigFile::override_with(const std::string& path, std::span<const std::string_view> keys) {
+  override_in_part({path, source_.folder, keys}, [](std::string_view) { return true; });
+}
+
+void ConfigFile::override_in_part(const std::string& path, KeyFilter wanted) {
+  override_in_part({{path, source_.folder}, parse_file(path)}, std::move(wanted));
+}
+
+void ConfigFile::override_in_part(ConfigFile other, KeyFilter wanted) {
+  other.wanted_ = std::move(wanted);
+  overrides_.insert(overrides_.begin(), std::move(other));
+}
+
+const ConfigFile& ConfigFile::file_for(std::string_view key) const {
+  const auto other =
+      std::ranges::find_if(overrides_, [&](const ConfigFile& each) { return each.wanted_(key); });
+  return other != overrides_.end() && other->table_->contains(key) ? *other : *this;
 }
 
 std::optional<Value> ConfigFile::find(std::string_view key) const {
-  for (const ConfigFile& file : overrides_) {
-    if (file.table_.contains(key)) return file.find(key);
-  }
-  const toml::node* node = table_.get(key);
+  const ConfigFile& file = file_for(key);
+  const toml::node* node = file.table_->get(key);
   if (node == nullptr) return std::nullopt;
-  return Value(source_, key, *node);
+  return Value(file.source_, key, *node);
+}
+
+std::string ConfigFile::text_of(std::span<const std::string_view> keys) const {
+  std::string text;
+  for (const std::string_view key : keys) {
+    if (const toml::node* node = table_->get(key)) text += fmt::format("{}={}\n", key, json_of(*node).dump());
+  }
+  return text;
+}
+
+std::vector<std::string> ConfigFile::overridden() const {
+  std::vector<std::string> sentences;
+  for (const auto& [key, value] : *table_) {
+    const ConfigFile& file = file_for(key.str());
+    if (meaning_of(*file.table_->get(key.str())) != meaning_of(value))
+      sentences.push_back(
+          fmt::format("{} has no effect, since it is overridden by {}", key.str(), file.source_.path));
+  }
+  return sentences;
 }
 
 std::string ConfigFile::meaning() const {
   std::string text;
-  for (const auto& [key, value] : table_) text += fmt::format("{}={}\n", key.str(), meaning_of(value));
+  for (const auto& [key, value] : *table_) text += fmt::format("{}={}\n", key.str(), meaning_of(value));
   return text;
 }
 
@@ -175,8 +221,10 @@ std::optional<Config> places_in(const std::string& path) try {
   return std::nullopt;
 }
 
-std::string read_settings_for_update(const std::string& path) {
+void check_keys_of_update(const std::string& path) {
   const toml::table table = parse_file(path);
+  if (table.empty())
+    throw ConfigError(path + " has no settings; to drop those of the last bundle, leave --settings out");
   const auto refuse = [&](std::initializer_list<std::string_view> keys, std::string_view cause) {
     for (const std::string_view key : keys) {
       if (const toml::node* node = table.get(key)) Value({path, ""}, key, *node).refuse(cause);
@@ -185,8 +233,8 @@ std::string read_settings_for_update(const std::string& path) {
   refuse({"pool", "ipv6", "routes", "mac_algorithm"},
          "routers that differ in it stay apart, so it needs a switch");
   refuse({"key_file", "authentication", "operator_key"}, "keys change only by a reload");
-  refuse({"name", "position", "state_dir", "control_socket"}, "an update cannot set it");
-  return read_saved_text(path);
+  refuse({"name", "position", "state_dir", "control_socket", "uplink_preference"},
+         "it is each router's own, so an update cannot set it");
 }
 
 }  // namespace tidemesh::shell

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/control.hpp"
+#include "daemon/heard_settings.hpp"
 #include "daemon/identity.hpp"
 #include "daemon/key_ring.hpp"
 #include "daemon/seqno_file.hpp"
@@ -72,6 +73,7 @@ class Daemon final : Host, os::Interfaces::Listener {
   void enforce_ban(Mac phone, bool banned);
   void on_uplink(Upstreams states);
   void reload();
+  void take_reloaded(Config fresh, std::string error);
   void take_config(Config fresh);
   void apply_config();
   void update_hostapd();
@@ -90,7 +92,9 @@ class Daemon final : Host, os::Interfaces::Listener {
   os::Disk disk_{loop_};
   Identity identity_;
   SeqnoFile seqnos_{disk_, os::kSeqnosFile.in(config_.state_dir)};
-  KeyRing keys_{disk_, config_.state_dir, config_.settings};
+  const Slots slots_{config_.state_dir, hold_.installed_settings()};
+  KeyRing keys_{disk_, config_.state_dir, slots_.copy(), config_.settings};
+  HeardSettings heard_settings_{disk_, slots_.copy()};
   std::optional<Control> control_;
 
   os::Kernel kernel_;

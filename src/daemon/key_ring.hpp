@@ -5,26 +5,28 @@
 
 namespace tidemesh::shell {
 
-// This router's own secret, and the district's key that the operator last sealed to it. That takes the place
-// of the keys that key_file then had. Any that are put there later are used beside it, unless another router
-// had them then.
+// This router's own secret, and the district's key that the operator last sealed to it. From then on no key
+// in key_file is used, unless it is a later sent one.
 class KeyRing {
  public:
-  // For the neighbours to get the new key too. It runs from when this router holds all their copies.
+  // The old keys keep open links alive while the neighbours get the new one. This runs from when this router
+  // holds all their copies.
   static constexpr Duration kOverlap = 10s;
-  // It goes on while records are still being copied, but a thief could keep that up for ever.
-  static constexpr Duration kAfterCopying = 3s;
   static constexpr Duration kLongestOverlap = 1min;
 
-  // This reads the file, and the rest never waits for it.
-  KeyRing(os::Disk& disk, const std::string& state_dir, const Settings& configured);
+  // The sent key is also kept in the folder `copies`, for when the state's disk is late or lost. This reads
+  // both files, and the rest never waits for them.
+  KeyRing(os::Disk& disk, const std::string& state_dir, const std::string& copies,
+          const Settings& configured);
 
   // For each new Router. A secret that another id made is not used, since a copied disk would share it.
   void start(uint32_t hardware);
   // Says whether settings() has changed. It needs no timer, since the daemon wakes for each Hello.
-  bool poll(Time now, const records::RecordSet& records, bool copying);
+  bool poll(Time now, const records::RecordSet& records);
   // As configured, but with the keys in use.
   Settings settings() const;
+  // The keys in use have been replaced, and no copy for this router is still to come.
+  bool lacks_sent_key() const { return lacks_sent_key_; }
   // Nothing until the secret is on the disk.
   const std::optional<PublicKey>& public_key() const { return public_key_; }
 
@@ -32,23 +34,20 @@ class KeyRing {
   void load(Bytes file);
   void save();
   std::optional<records::DistrictKey> sent_key(const records::RecordSet& records);
-  std::vector<Key> added_keys() const;
-  void retire(const Key& key);
-  bool take(const std::optional<records::DistrictKey>& fresh);
+  std::string district_line() const;
   bool follow(Time now, const records::RecordSet& records);
 
   os::Disk& disk_;
   const std::string path_;
+  const std::string copy_path_;
   const Settings& configured_;
   uint32_t hardware_ = 0;
   uint32_t owner_ = 0;  // of the secret
   std::optional<SecretKey> secret_;
   std::optional<PublicKey> public_key_;
   std::optional<records::DistrictKey> district_;
-  std::vector<Key> retired_;
-  std::vector<Key> outgoing_;  // still in use, until the overlap ends
-  bool members_only_ = true;   // those are good only for enrolled routers
-  Time overlap_began_;
+  std::vector<Key> outgoing_;  // until the overlap ends
+  bool lacks_sent_key_ = false;
   Time overlap_ends_ = kNever;
   std::optional<uint64_t> revision_;  // of the records, when they were last looked at
   std::vector<Key> looked_at_;        // the configured keys, likewise

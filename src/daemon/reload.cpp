@@ -22,6 +22,8 @@ void reload_and_wait(const std::string& path) {
     } else if (const std::string error = status.value("reload_error", ""); !error.empty()) {
       throw ConfigError(error);
     } else {
+      for (const std::string& sentence : status.value("overridden", std::vector<std::string>()))
+        os::log("{}: warning: {}", path, sentence);
       return;
     }
   }

@@ -38,12 +38,16 @@ void Garden::configure(const GardenPolicy& policy) {
   poll();
 }
 
+void Garden::set_shut(bool shut) {
+  if (std::exchange(shut_, shut) != shut) changed_.set();
+}
+
 void Garden::on_record(const records::Record& record) {
   if (record.name.kind == records::Kind::admission) changed_.set(mix(record.name.subject) % kPhoneGroups);
 }
 
 bool Garden::publish_end(uint32_t place, Mac phone) {
-  const Time until = std::max(records::admitted_until(admin_.records, phone), Time{});
+  const Time until = shut_ ? Time{} : std::max(records::admitted_until(admin_.records, phone), Time{});
   if (walled_) admin_.records.rely_on(records::admission_of(phone));
   publish(kernel_.programs.tables().garden.admitted_until[place],
           std::chrono::ceil<Seconds>(until.time_since_epoch()).count());
@@ -65,7 +69,10 @@ void Garden::poll() {
   for (const Mac phone : std::exchange(arrived_unadmitted_, {}))
     admin_.replicator.ask_for(records::admission_of(phone));
   using enum bpf::Wall;
-  publish(tables.garden.wall, !walled_ ? none : admin_.replicator.catching_up() ? silent : answering);
+  publish(tables.garden.wall, shut_                             ? silent
+                              : !walled_                        ? none
+                              : admin_.replicator.catching_up() ? silent
+                                                                : answering);
 }
 
 }  // namespace tidemesh::os

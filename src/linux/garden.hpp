@@ -16,6 +16,8 @@ class Garden final : records::RecordSet::Watcher {
   ~Garden() override;
 
   void configure(const GardenPolicy& policy);
+  // While the router lacks a safeguard, every phone meets the wall, admitted or not.
+  void set_shut(bool shut);
   void poll();
 
  private:
@@ -28,6 +30,7 @@ class Garden final : records::RecordSet::Watcher {
   Kernel& kernel_;
   admin::Admin& admin_;
   bool walled_ = false;
+  bool shut_ = false;
   std::optional<Time> epoch_;            // of the clock by which the ends were published
   std::bitset<kPhoneGroups> changed_;    // groups of phones, by their MAC addresses
   std::vector<Mac> arrived_unadmitted_;  // since the last poll

@@ -55,7 +55,4 @@ bool may_pass_key_on(const RecordSet& records);
 // Such a copy. It has no signature, and is checked against the change.
 std::optional<Record> passed_on_key(const DistrictKey& key, uint32_t router, const PublicKey& to);
 
-// A key that some router used at a revocation, so that the revoked one may have it too.
-inline Name exposed_key(uint32_t fingerprint) { return {Kind::exposed_key, fingerprint}; }
-
 }  // namespace tidemesh::records

@@ -13,7 +13,8 @@ namespace tidemesh::records {
 
 // A kind that is not listed is kept and passed on like the others. Catch-up sends the lower kinds first.
 enum class Kind : uint8_t {
-  switch_terms = 1,
+  settings,
+  switch_terms,
   switch_order,
   ban,
   border,
@@ -21,7 +22,7 @@ enum class Kind : uint8_t {
   sealed_key,
   key_change,
   pardon,
-  exposed_key,
+  exposed_key,  // only in the files of earlier releases
   admission = 128
 };
 

@@ -24,6 +24,7 @@ RecordSet::Share share_of(const Record& record) {
       return RecordSet::switches;
     case Kind::ban:
       return RecordSet::bans;
+    case Kind::settings:
     case Kind::border:
     case Kind::member:
     case Kind::sealed_key:
@@ -130,7 +131,9 @@ bool RecordSet::is_news(const Record& record) const { return beats(record, find(
 bool RecordSet::hear(Record record) {
   record.own = false;
   const std::optional<PublicKey>& signer = context_.settings.operator_key;
-  if (signer && needs_signature(record) && is_news(record) && !signed_by(*signer, record)) {
+  // Or `enrol` would later sign settings that any router had made up.
+  const bool must_be_signed = signer ? needs_signature(record) : record.name.kind == Kind::settings;
+  if (must_be_signed && is_news(record) && !(signer && signed_by(*signer, record))) {
     ++refusals_;
     context_.problem("records.unsigned", "ignoring an order that the operator has not signed");
     return false;

@@ -68,14 +68,27 @@ uint32_t BundleFile::scan(const Manifest& manifest, const std::function<void(Byt
 }
 
 bool BundleFile::unpack(const Manifest& manifest, uint32_t processor, const std::string& to) const {
-  size_t before = 0;
-  auto part = manifest.parts.begin();
-  for (; part != manifest.parts.end() && part->processor != processor; ++part) before += part->size;
-  if (part == manifest.parts.end()) return false;
-
+  if (std::ranges::count(manifest.parts, processor, &Manifest::Part::processor) == 0) return false;
   const std::string doing = "cannot write " + to;
   const mode_t mode = processor == Manifest::Part::kSettings ? 0600 : 0700;
   const os::Fd file(os::check(open(to.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode), doing));
+  inflate_part(manifest, processor, [&](Bytes plain) { os::write_all(file, plain, doing); });
+  os::check(fsync(file.get()), doing);
+  return true;
+}
+
+Buffer BundleFile::small_part(const Manifest& manifest, uint32_t which) const {
+  Writer whole;
+  inflate_part(manifest, which, [&](Bytes plain) { whole.put(plain); });
+  return whole.take();
+}
+
+void BundleFile::inflate_part(const Manifest& manifest, uint32_t which,
+                              const std::function<void(Bytes)>& show) const {
+  size_t before = 0;
+  auto part = manifest.parts.begin();
+  for (; part != manifest.parts.end() && part->processor != which; ++part) before += part->size;
+  if (part == manifest.parts.end()) return;
   z_stream stream{};
   int status = inflateInit(&stream);
   const std::unique_ptr<z_stream, decltype(&inflateEnd)> ended(&stream, inflateEnd);
@@ -90,12 +103,10 @@ bool BundleFile::unpack(const Manifest& manifest, uint32_t processor, const std:
       stream.next_out = plain.data();
       stream.avail_out = plain.size();
       status = inflate(&stream, Z_NO_FLUSH);
-      os::write_all(file, Bytes(plain).first(plain.size() - stream.avail_out), doing);
+      show(Bytes(plain).first(plain.size() - stream.avail_out));
     }
   });
   if (status != Z_STREAM_END) throw std::runtime_error(path_ + " is damaged");
-  os::check(fsync(file.get()), doing);
-  return true;
 }
 
 Buffer BundleFile::read(const Manifest& manifest, uint32_t offset, uint32_t size) const {
@@ -146,7 +157,7 @@ std::optional<uint32_t> processor_of(const std::string& program) {
   const uint32_t width_and_order = in.u16();
   in.take(offsetof(Elf32_Ehdr, e_machine) - EI_VERSION);
   const uint32_t processor = width_and_order << 16 | in.u16();
-  return in.ok() && processor != Manifest::Part::kSettings ? std::optional(processor) : std::nullopt;
+  return in.ok() && processor > Manifest::Part::kRecords ? std::optional(processor) : std::nullopt;
 }
 
 }  // namespace tidemesh::shell

@@ -19,12 +19,17 @@ class BundleFile {
   uint32_t scan(const admin::Manifest& manifest, const std::function<void(Bytes)>& show = nullptr) const;
   // Makes a synced file of the part for that processor. False if there is none.
   bool unpack(const admin::Manifest& manifest, uint32_t processor, const std::string& to) const;
+  // Empty if there is none.
+  Buffer small_part(const admin::Manifest& manifest, uint32_t which) const;
 
   Buffer read(const admin::Manifest& manifest, uint32_t offset, uint32_t size) const;
   // Nothing is synced, since what a power cut spoils is fetched again.
   void write(const admin::Manifest& manifest, uint32_t offset, Bytes block) const;
 
  private:
+  void inflate_part(const admin::Manifest& manifest, uint32_t which,
+                    const std::function<void(Bytes)>& show) const;
+
   std::string path_;
 };
 

@@ -86,6 +86,18 @@ std::string checksum_of_self() {
 
 }  // namespace
 
+void save_copy(os::Disk& disk, const std::string& path, std::string text) {
+  disk.add(path, [path, text = std::move(text)] {
+    try {
+      os::make_folders(os::folder_of(path), 0700);
+      os::sync_folder(os::folder_of(os::folder_of(path)));
+      os::save_durably(path, os::bytes_of(text));
+    } catch (const std::system_error& error) {
+      os::log("{}; this router will lack that if state_dir is mounted late", error.what());
+    }
+  });
+}
+
 Slots::Slots(const std::string& state_dir, const std::string& own_settings)
     : state_dir_(state_dir),
       folder_(state_dir + "/update"),
@@ -143,8 +155,11 @@ Slots::Overrides Slots::settings() const {
   };
   const std::string slot = in_use();
   const std::string later = later_copy();
-  if (on_trial() || slot == last_passed()) return {file_in(later.empty() ? slot : later)};
-  return {file_in(slot), file_in(later.empty() ? last_passed() : later)};
+  const bool stands_in = !on_trial() && slot != last_passed();
+  const std::string update = !later.empty() ? later : stands_in ? last_passed() : slot;
+  const admin::Serial serial = update.empty() ? admin::Serial{} : load_fields<Note>(update + kNote).serial;
+  if (stands_in) return {file_in(slot), file_in(update), serial};
+  return {.in_use = file_in(update), .serial = serial};
 }
 
 Slots::Contents Slots::contents() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "linux/io/disk.hpp"
 #include "upgrade/bundle_file.hpp"
 #include "upgrade/cold_start.hpp"
 #include "upgrade/hold.hpp"
@@ -41,6 +42,7 @@ class Slots {
     std::string in_use;
     // Those of the last update that passed, if something else runs in its place.
     std::optional<std::string> stood_in_for;
+    admin::Serial serial{};  // of the update whose settings phones get
   };
 
   // Without the path of the router's own settings, this knows only the state folder.
@@ -119,6 +121,10 @@ class Slots {
   std::string folder_;
   std::string copy_;
 };
+
+// For a file in Slots::copy(). That folder may be read-only for good, so a failure is logged and not
+// repeated.
+void save_copy(os::Disk& disk, const std::string& path, std::string text);
 
 // A small file of fields, to which a later release may add. One that cannot be read gives the defaults.
 template <wire::Record Fields>

@@ -247,6 +247,9 @@ Reply Updater::take_given(unsigned process) {
         if (!error.empty()) return;
         if (waves_.serial != manifest->serial) waves_ = {manifest->serial};
         waves_.lead.emplace();
+        // The next command must find it, though the file has yet to be loaded.
+        spreader().resume(latest_, *manifest, 0);
+        spreader().pause();
         retry_after_ = kFirstRetry;
       });
   return Reply::later([answer] { return *answer; });
@@ -270,6 +273,7 @@ void Updater::poll(Time now) {
     if (serial >= waves_.serial && serial != Serial{}) {
       follow_waves();
       lead(now);
+      publish_records();
       keep_proven();
       if (!on_trial && free()) install();
     }
@@ -307,13 +311,37 @@ void Updater::lead(Time now) {
   spreader().raise({waves_.lead->review(survey.view(), waves_.serial, waves.open)});
 }
 
+// Every router that has the bundle does this, so none depends on the lead.
+void Updater::publish_records() {
+  const Serial serial = spreader().manifest().serial;
+  if (published_ == serial || !spreader().complete()) return;
+  // A district's first router opens no wave until it has company, which needs the settings at once.
+  const auto is_whole_district = [&] {
+    const StatusView status = router_.status();
+    return status.routers == 1 && status.known_routers <= 1;
+  };
+  if (spreader().waves().open < Waves::kLast &&
+      !(waves_.lead && step() == Step::installed && is_whole_district()))
+    return;
+  published_ = serial;
+  const auto packed = std::make_shared<Buffer>();
+  add_job(
+      [this, packed, manifest = spreader().manifest()] {
+        *packed = latest_.file().small_part(manifest, Manifest::Part::kRecords);
+      },
+      [this, packed](const std::string& error) {
+        log_if_any(error);
+        router_.admin(os::now()).records.merge(*packed);
+      });
+}
+
 void Updater::keep_proven() {
   const Waves waves = spreader().waves();
   const Serial serial = spreader().manifest().serial;
   if (waves == Waves{Waves::kLast} && spreader().complete() &&
       std::exchange(kept_as_proven_, serial) != serial)
     add_job([this] { slots_.keep_as_proven(); }, log_if_any);
-  // The waves may wait for days, and a new router needs the district's settings meanwhile.
+  // The waves may wait for days, and a new router needs the district's program meanwhile.
   const bool wanted = waves.stopped || (waves.open < Waves::kLast && lacked_room_for_ != serial);
   if (std::exchange(spreads_proven_, wanted) != wanted) wanted ? proven_.load() : proven_.spreader().pause();
 }

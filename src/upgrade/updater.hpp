@@ -77,6 +77,7 @@ class Updater {
   void load_bundle();
   void follow_waves();
   void lead(Time now);
+  void publish_records();
   void keep_proven();
   const Shelf* due() const;
   void install();
@@ -97,6 +98,7 @@ class Updater {
   Shelf proven_{*this, slots_.proven(), &admin::Admin::proven_spreader};
   bool spreads_proven_ = false;
   admin::Serial kept_as_proven_{};
+  admin::Serial published_{};
   admin::Serial lacked_room_for_{};
   Slots::Contents contents_;
   SavedWaves waves_;

@@ -5,7 +5,7 @@ import shutil
 import time
 from pathlib import Path
 
-from rig.updating import Desk
+from rig.updating import CANNOT_START, Desk
 
 from .district import District
 from .record import Inspection
@@ -44,7 +44,7 @@ class Chores:
 
     def update(self, lead: int) -> None:
         district = self._district
-        for name, settings, step, count in [("bad", "lease_s = -1", "went_back", 1),
+        for name, settings, step, count in [("bad", CANNOT_START, "went_back", 1),
                                             ("good", "", "installed", len(self._everyone))]:
             bundle = self._desk.sign(name, f'management = "{MANAGEMENT}:/64"\n{settings}', 10)
             self._must(lead, "update", bundle)

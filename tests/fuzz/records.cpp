@@ -4,6 +4,7 @@
 #include "core/sealed.hpp"
 #include "records/admissions.hpp"
 #include "records/bans.hpp"
+#include "records/district_settings.hpp"
 #include "records/expiring_file.hpp"
 #include "records/members.hpp"
 #include "records/notices_file.hpp"
@@ -63,6 +64,10 @@ void run(Bytes input) {
   const records::ExpiringFile loaded(restarted.set, file.whole());
   load_notices_file(restarted.set, notices_file(router.set));
   assert(restarted.all() == router.all() && restarted.set.sum() == router.set.sum());
+
+  // Only signed settings are heard, but a file may hold any.
+  router.context.settings.operator_key = PublicKey{};
+  assert(!settings_signed_after(router.set, {}));
 }
 
 }  // namespace

@@ -143,7 +143,7 @@ def test_a_second_key_that_the_thief_had_does_not_let_it_back_in(net: Network, o
     revoke(operator, thief, desk, late)
     net.settle(desk, late)
     add_key(late)
-    wait_for("its keys", lambda: len(keys_in_use(desk)[late.name]) == (1 if others_have_it else 2))
+    assert len(keys_in_use(desk)[late.name]) == 1
     thief.start()
     holds_for("the thief's solitude", lambda: late.number("routers") == 2, 4)
 
@@ -177,17 +177,47 @@ def test_a_thief_with_a_new_id_cannot_use_a_second_key_that_only_it_had(net: Net
     holds_for("the thief's solitude", lambda: late.number("routers") <= 2, 40)
 
 
-def test_a_district_that_has_lost_the_sent_key_says_so_until_it_is_sent_another(net: Network) -> None:
-    desk, thief = routers = net.line(2)
-    operator = Operator(desk)
+def test_a_router_whose_disk_is_late_keeps_a_revoked_one_out(net: Network) -> None:
+    late, thief = routers = net.line(2)
+    operator = Operator(late)
     operator.start_and_enrol(net, *routers)
+    revoke(operator, thief, late)
+    late.stop()
+    late.run("mount -t tmpfs tmpfs state")
+    net.start(late)
+    holds_for("the thief's solitude", lambda: late.number("neighbours") == 0, 5)
+    assert [each["note"] for each in late.ctl("neighbours")] == ["different key"]
+
+
+def test_a_district_that_has_lost_the_sent_key_lets_no_phone_out_until_it_is_sent_another(net: Network) -> None:
+    desk, thief = net.line(2, isolate_phones=False)
+    operator = Operator(desk)
+    operator.start_and_enrol(net, desk, thief)
     thief.stop()
     revoke(operator, thief, desk)
     assert "lacks the sent key" not in faults(desk)
     desk.stop()
-    (desk.folder / "state/keys").unlink()
-    desk.start()
+    desk.run("rm state/keys tidemesh.toml.update/keys")
+    net.start(desk)
     assert "lacks the sent key" in faults(desk)
+    phone, other = net.phone("phone", desk), net.phone("other", desk)
+    phone.lease()
+    other.lease()
+    holds_for("the wall", lambda: phone.attempt(f"ping -c1 -W1 {other.address}").returncode != 0, 3)
     operator.enrol(1, desk.ctl("status")["id"][:6])
     operator.signs("revoke", thief.name)
     wait_for("no fault", lambda: not faults(desk))
+    phone.wait_to_ping(other.address)
+
+
+def test_a_recovered_router_takes_the_latest_key_by_hand_though_it_kept_an_earlier_one(net: Network) -> None:
+    recovered, desk, thief = routers = net.line(3)
+    operator = Operator(desk)
+    operator.start_and_enrol(net, *routers)
+    revoke(operator, thief, desk, recovered)
+    recovered.stop()
+    revoke(operator, recovered, desk)
+    recovered.run("find state -mindepth 1 -delete")
+    recovered.write("key", desk.run("awk", '$1 == "district" { print $2 }', desk.folder / "state/keys"))
+    recovered.start()
+    net.settle(desk, recovered)

@@ -4,7 +4,7 @@ import pytest
 
 from rig import Network, wait_for
 from rig.open_bug import open_bug, the_bug
-from rig.updating import CTL, UPDATED, Desk, started, supervised, wait_for_steps
+from rig.updating import CANNOT_START, CTL, UPDATED, Desk, started, supervised, wait_for_steps
 
 
 @pytest.mark.long
@@ -13,7 +13,7 @@ def test_an_update_that_is_overtaken_by_one_that_stops_is_passed_on(net: Network
     lead, other = routers = started(net, desk, 2)
     lead.run(CTL, "update", desk.sign("good", trial_s=10))
     lead.daemon.wait()
-    other.run(CTL, "update", desk.sign("bad", "lease_s = -1"))
+    other.run(CTL, "update", desk.sign("bad", CANNOT_START))
     with supervised(routers):
         wait_for_steps(lead, "bad", went_back=1, waiting=1)
         wait_for("the good one to pass its trial", (lead.folder / UPDATED).exists, 60)

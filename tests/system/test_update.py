@@ -9,8 +9,8 @@ import pytest
 
 from rig import Network, Transfer, holds_for, wait_for
 from rig.switching import START_AGAIN, WIDE, start_as_it_is, tidemeshd
-from rig.updating import (CTL, FAST, UPDATED, Desk, begin_another_boot, program_of, progress, started,
-                          supervised, wait_for_steps)
+from rig.updating import (CANNOT_START, CTL, FAST, UPDATED, Desk, begin_another_boot, program_of, progress,
+                          started, supervised, wait_for_steps)
 
 
 @pytest.mark.long
@@ -69,15 +69,26 @@ def test_a_damaged_unsigned_or_older_bundle_is_refused(net: Network, desk: Desk,
     assert "held" in wait_for_steps(router, "good", unable=1, waiting=1)["troubles"][0]["reason"]
 
 
+def test_a_router_knows_of_an_update_as_soon_as_it_has_taken_it(net: Network, desk: Desk) -> None:
+    router, _ = net.line(2, operator_key=desk.key)
+    net.start(router)
+    assert tidemeshd(router, "--hold") == ""
+    # A large bundle takes long to load.
+    with desk.program.open("ab") as program:
+        program.write(os.urandom(24 << 20))
+    for label in ["first", "second"]:
+        answer = router.run("sh", "-c", f"{CTL} update {desk.sign(label)} >/dev/null && {CTL} update")
+        assert answer.split()[:2] == ["update", label]
+
+
 def test_a_bundle_cannot_change_what_would_split_the_district(desk: Desk) -> None:
     with pytest.raises(subprocess.CalledProcessError) as refused:
         desk.sign("wider", f'lease_s = 600\npool = "{WIDE}"\n')
     assert "changes.toml:2: pool:" in refused.value.stderr and not (desk.folder / "wider.bundle").exists()
 
 
-@pytest.mark.parametrize("settings, reason", [("lease_s = -1", "lease_s: must be"), ('mesh = ["absent0"]', ""),
-                                              ("leas_s = 600", 'unknown key "leas_s"')],
-                         ids=["cannot start", "falls ill", "mistyped key"])
+@pytest.mark.parametrize("settings, reason", [(CANNOT_START, "dns: phones cannot"), ('mesh = ["absent0"]', "")],
+                         ids=["cannot start", "falls ill"])
 def test_a_bad_update_goes_back_and_stops_at_its_first_router(net: Network, desk: Desk, settings: str,
                                                               reason: str) -> None:
     first, other = routers = started(net, desk, 2)
@@ -165,7 +176,7 @@ def test_a_router_that_missed_an_update_gets_it_though_a_later_one_stopped(net: 
         first.run(CTL, "update", desk.sign("good", trial_s=3))
         wait_for_steps(other, "good", installed=2, unheard=1)
         wait_for("the last wave", lambda: ("wave", 3) in progress(other).items())
-        first.run(CTL, "update", desk.sign("bad", "lease_s = -1"))
+        first.run(CTL, "update", desk.sign("bad", CANNOT_START))
         wait_for_steps(other, "bad", went_back=1, waiting=1, unheard=1)
         start_as_it_is(off)
         wait_for_steps(other, "bad", went_back=1, waiting=2)

@@ -202,7 +202,7 @@ def test_a_portal_that_an_update_with_no_settings_ended_stays_off(net: Network, 
     net.start(router)
     update(desk, [router], 1, PORTAL_PAGE + 'metrics_listen = "127.0.0.1:9101"')
     with supervised([router]):
-        router.run(CTL, "update", desk.sign("bare", None, trial_s=5))
+        router.run(CTL, "update", desk.sign("bare", trial_s=5))
         wait_for_steps(router, "bare", installed=1)
     router.kill()
     with router.socket() as squatter:

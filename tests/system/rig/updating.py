@@ -16,6 +16,8 @@ from .waiting import repeating, wait_for
 
 CTL = BUILD / "tidemeshctl"
 FAST = 100_000
+# Only a router can tell that this is one of the phones' own addresses.
+CANNOT_START = 'dns = ["100.64.0.9"]'
 
 
 class Desk:
@@ -40,10 +42,10 @@ class Desk:
                             'return argv[1] && !strcmp(argv[1], "--version") ? puts("tidemeshd 9") < 0 '
                             f": {status}; }}")
 
-    def sign(self, label: str, settings: str | None = "", trial_s: int = 1,
+    def sign(self, label: str, settings: str = "", trial_s: int = 1,
              package: Path | None = None) -> Path:
-        (self.folder / "changes.toml").write_text(settings or "")
-        changes = [] if settings is None else [f"--settings={self.folder}/changes.toml"]
+        (self.folder / "changes.toml").write_text(settings)
+        changes = [f"--settings={self.folder}/changes.toml"] if settings else []
         bundle = self.folder / f"{label}.bundle"
         subprocess.run([CTL, "bundle", bundle, package or self.program, "--trial", str(trial_s),
                         *changes, "--operator-key", self.folder / "secret"],

@@ -27,6 +27,11 @@ class SignedDistrict : public testing::Test {
     for (const Record& record : records) EXPECT_TRUE(at(0).hear(signed_with(kOperator, record)));
     net_.run(3s);
   }
+  void take_new_key(size_t router) {
+    Settings& settings = net_.context(router).settings;
+    settings.keys.insert(settings.keys.begin(), Key{9});
+    settings.outgoing_keys = 1;
+  }
   void restart_with_another_key(size_t router) {
     Settings settings = net_.context(router).settings;
     settings.keys = {Key{9}};
@@ -91,15 +96,46 @@ TEST_F(SignedDistrict, TheKeyIsPassedOnOnlyByARouterThatKnowsWhoWasRevoked) {
             key.key);
 }
 
-TEST_F(SignedDistrict, AKeyThatIsOnlyForMembersKeepsTheirLinksAndNoOther) {
+TEST_F(SignedDistrict, AnOutgoingKeyKeepsAMembersLinkAliveButCarriesNoWordOfIt) {
   for (size_t router = 0; router < net_.size(); ++router)
     give({records::member_record(hardware_of(router), {.revoked = router == 3}, 1)});
-  net_.context(2).settings.members_only_keys = net_.context(2).settings.keys;
-  net_.run(1s);
-  for (const size_t router : {2, 3}) admit(at(router), visitor(router), 1h);
-  net_.run(20s);
-  EXPECT_GT(admitted_until(at(0), visitor(2)), net_.now());
+  const uint64_t downs = net_.context(1).counters["neighbour_downs"];
+  take_new_key(2);
+  admit(at(1), visitor(1), 1h);
+  admit(at(3), visitor(3), 1h);
+  net_.run(8s);
+  EXPECT_EQ(at(2).expiring(), 0U);
+  EXPECT_EQ(net_.context(1).counters["neighbour_downs"], downs);
+  const auto is_up = [](const NeighbourView& each) { return each.up; };
+  EXPECT_EQ(std::ranges::count_if(net_[2].speaker.neighbours(), is_up), 1) << "the revoked one's is not";
+  take_new_key(1);
+  net_.run(8s);
+  EXPECT_GT(admitted_until(at(2), visitor(1)), net_.now());
   EXPECT_LT(admitted_until(at(2), visitor(3)), net_.now());
+}
+
+TEST_F(SignedDistrict, AThiefWithAMembersIdCannotUseAnOutgoingKey) {
+  constexpr uint32_t kFarMember = 99;
+  give({records::member_record(kFarMember, {}, 1)});
+  take_new_key(2);
+  const uint64_t sessions = net_.context(2).counters["neighbour_sessions"];
+  net_.start(3, default_settings(), kFarMember);
+  admit(at(3), visitor(1), 1h);
+  net_.run(10s);
+  EXPECT_EQ(at(2).expiring(), 0U);
+  EXPECT_EQ(net_.context(2).counters["neighbour_sessions"], sessions);
+}
+
+TEST_F(SignedDistrict, AMemberThatIsMutedIsHandedItsCopy) {
+  const records::DistrictKey key{7, {1, 2, 3}};
+  give({records::member_record(hardware_of(3), {}, 1)});
+  take_new_key(2);
+  // More than its stream sends with no answer comes first.
+  for (uint32_t i = 0; i < 500; ++i) at(2).merge(signed_with(kOperator, records::border_record(i, true, 1)));
+  for (const Record& record : {sealed_for(hardware_of(3), key), key_change_record(key, 1, {})})
+    at(2).merge(signed_with(kOperator, record));
+  net_.run(3s);
+  EXPECT_TRUE(find_sealed_key(at(3), hardware_of(3)));
 }
 
 TEST_F(SignedDistrict, TheSignatureCoversEveryFieldOfARecord) {
@@ -165,21 +201,16 @@ TEST_F(SignedDistrict, AMemberWithAnotherKeyIsHandedItsSealedKeyUnlessItIsRevoke
   EXPECT_FALSE(find_sealed_key(at(3), late));
 }
 
-// A router keeps the old key for 3 s after it was last copying.
-TEST_F(SignedDistrict, ARouterIsCopyingUntilItsNeighbourHasTheLastOf1200SealedKeys) {
+TEST_F(SignedDistrict, TheLastOf1200SealedKeysCrossesALinkWellWithinTheLongestOverlap) {
   const records::DistrictKey key{7, {1, 2, 3}};
   Record sealed = sealed_for(0, key);
   constexpr uint32_t kLast = 1200;
   while (++sealed.name.subject <= kLast) at(0).merge(signed_with(kOperator, sealed));
   at(0).merge(signed_with(kOperator, key_change_record(key, 1, {})));
-  const Time given = net_.now();
-  for (Time copied = given; !find_sealed_key(at(1), kLast); net_.run(50ms)) {
-    if (net_.peek(0).admin.replicator.copying()) copied = net_.now();
-    ASSERT_LT(net_.now(), std::min(copied + 1s, given + 30s));
-  }
+  for (const Time given = net_.now(); !find_sealed_key(at(1), kLast); net_.run(50ms))
+    ASSERT_LT(net_.now(), given + 30s);
   net_.run(3s);
   EXPECT_TRUE(find_sealed_key(at(3), kLast));
-  EXPECT_FALSE(net_.peek(0).admin.replicator.copying());
 }
 
 TEST(SealedKey, CountsOnlyOnceItsChangeIsGiven) {

@@ -69,16 +69,5 @@ TEST(OrdersExpectedToFail, AnAdmissionOutlastsTheOrdersOfTwoThieves) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(admitted(desk)), "admitted");
 }
 
-TEST(OrdersExpectedToFail, AThiefWithAMembersIdCannotUseAnOutgoingKey) {
-  AdminNet net = town(2, 1);
-  constexpr uint32_t kFarMember = 99;
-  net[0].admin.records.merge(records::member_record(kFarMember, {}, 1));
-  net.context(0).settings.members_only_keys = net.context(0).settings.keys;
-  net.start(1, default_settings(), kFarMember);
-  admit(net[1].admin.records, visitor(1), 1h);
-  net.run(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(net[0].admin.records.expiring(), 0U), "expiring");
-}
-
 }  // namespace
 }  // namespace tidemesh::test

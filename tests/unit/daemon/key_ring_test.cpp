@@ -24,13 +24,13 @@ struct KeyRingTest : FolderTest {
     disk.finish();
     router = std::make_unique<test::LoneSet>();
     router->context.settings.operator_key = configured.operator_key;
-    ring = std::make_unique<KeyRing>(disk, folder_, configured);
+    ring = std::make_unique<KeyRing>(disk, folder_, copies_, configured);
     ring->start(hardware);
     run(0s);
     disk.finish();
     run(0s);
   }
-  void run(Duration time, bool copying = false) { ring->poll(now += time, router->set, copying); }
+  void run(Duration time) { ring->poll(now += time, router->set); }
   void send(const records::DistrictKey& key, const SecretKey& signer = kOperator, uint32_t copies = 1) {
     const auto sealed = sealed_key_record(key, kRouter, ring->public_key().value(), {{0, 7}});
     for (const auto& record : {sealed.value(), key_change_record(key, copies, {})})
@@ -39,6 +39,7 @@ struct KeyRingTest : FolderTest {
   }
   std::vector<Key> keys() const { return ring->settings().keys; }
 
+  const std::string copies_ = std::string(folder_) + "/copies";
   os::EventLoop loop;
   os::Disk disk{loop};
   Settings configured{.keys = {kStolen}, .operator_key = public_key_of(kOperator)};
@@ -47,49 +48,64 @@ struct KeyRingTest : FolderTest {
   std::unique_ptr<KeyRing> ring;
 };
 
-TEST_F(KeyRingTest, UsesBothKeysForTheOverlapAndThenOnlyTheSentOneAndAnyAddedToTheFile) {
+TEST_F(KeyRingTest, TheOldKeyIsOutgoingForTheOverlapAndThenOnlyTheSentOneIsUsed) {
   send({1, kSent});
+  run(KeyRing::kOverlap - 1ms);
+  EXPECT_THAT(keys(), ElementsAre(kSent, kStolen));
+  EXPECT_EQ(ring->settings().outgoing_keys, 1U);
+  run(1ms);
+  configured.keys.push_back(kOther);
+  run(0s);
+  EXPECT_THAT(keys(), ElementsAre(kSent));
+  EXPECT_EQ(ring->settings().outgoing_keys, 0U);
+}
+
+TEST_F(KeyRingTest, TheOverlapWaitsForTheNeighboursCopiesButOnlyForAMinute) {
+  send({1, kSent}, kOperator, 2);
+  run(59s);
+  EXPECT_THAT(keys(), ElementsAre(kSent, kStolen));
+  run(1s);
+  EXPECT_THAT(keys(), ElementsAre(kSent));
+}
+
+TEST_F(KeyRingTest, TheOverlapRunsFromTheLastCopy) {
+  send({1, kSent}, kOperator, 2);
+  run(20s);
+  router->set.merge(records::passed_on_key({1, kSent}, kRouter + 1, ring->public_key().value()).value());
+  run(0s);
   run(KeyRing::kOverlap - 1ms);
   EXPECT_THAT(keys(), ElementsAre(kSent, kStolen));
   run(1ms);
   EXPECT_THAT(keys(), ElementsAre(kSent));
-  configured.keys.push_back(kOther);
-  EXPECT_THAT(keys(), ElementsAre(kSent, kOther));
 }
 
-TEST_F(KeyRingTest, KeepsTheOldKeyWhileRecordsAreBeingCopiedButOnlyForAMinute) {
-  send({1, kSent});
-  run(59s, true);
-  EXPECT_THAT(keys(), ElementsAre(kSent, kStolen));
-  run(1s, true);
-  EXPECT_THAT(keys(), ElementsAre(kSent));
-}
-
-TEST_F(KeyRingTest, KeepsTheOldKeyForMembersUntilItHoldsTheirCopiesEvenThroughARestart) {
-  send({1, kSent}, kOperator, 2);
-  run(1h);
-  disk.finish();
-  ring = std::make_unique<KeyRing>(disk, folder_, configured);
-  ring->start(kRouter);
+TEST_F(KeyRingTest, LacksTheSentKeyOnlyOnceNoCopyIsStillToCome) {
+  router->set.merge(signed_with(kOperator, records::key_change_record({1, kSent}, 1, {})));
   run(0s);
-  run(1h);
-  EXPECT_THAT(keys(), ElementsAre(kSent, kStolen));
-  EXPECT_THAT(ring->settings().members_only_keys, ElementsAre(kStolen));
+  EXPECT_FALSE(ring->lacks_sent_key());
   router->set.merge(records::passed_on_key({1, kSent}, kRouter + 1, ring->public_key().value()).value());
   run(0s);
-  run(KeyRing::kOverlap);
-  EXPECT_THAT(keys(), ElementsAre(kSent));
+  EXPECT_TRUE(ring->lacks_sent_key());
+  configured.keys.push_back(kSent);
+  run(0s);
+  EXPECT_FALSE(ring->lacks_sent_key());
 }
 
-TEST_F(KeyRingTest, KnowsALateOrderByTheDistrictsClockIfItsOwnIsBehind) {
-  constexpr uint32_t kIn2090 = 3'800'000'000;
-  router->set.hear_clock(0s, {.time = Seconds(kIn2090)});
-  send({kIn2090, kSent});
-  EXPECT_THAT(ring->settings().members_only_keys, ElementsAre());
-  run(1h);
-  router->run(1h);
-  send({kIn2090 + 1, kOther});
-  EXPECT_THAT(ring->settings().members_only_keys, ElementsAre(kSent));
+TEST_F(KeyRingTest, AChangeThatTheOperatorDidNotSignShutsNothing) {
+  router->set.merge(signed_with({{2}}, records::key_change_record({1, kSent}, 0, {})));
+  run(0s);
+  EXPECT_FALSE(ring->lacks_sent_key());
+}
+
+TEST_F(KeyRingTest, CopiesTheSentKeyThatAnEarlierReleaseSaved) {
+  disk.finish();
+  write("keys", fmt::format("district {} 1\nretired {}\noutgoing {}\n", to_hex(kSent), to_hex(kStolen),
+                            to_hex(kStolen)));
+  boot();
+  EXPECT_THAT(keys(), ElementsAre(kSent));
+  std::filesystem::remove(std::string(folder_) + "/keys");
+  boot();
+  EXPECT_THAT(keys(), ElementsAre(kSent));
 }
 
 TEST_F(KeyRingTest, TheSentKeyReplacesTheOthersWhenItIsGivenByHand) {
@@ -136,6 +152,7 @@ TEST_F(KeyRingTest, TakesTheSecretAndTheKeyFromADiskThatIsMountedLate) {
   disk.finish();
   const std::string path = std::string(folder_) + "/keys";
   std::filesystem::rename(path, path + ".away");
+  std::filesystem::remove_all(copies_);
   boot();
   EXPECT_THAT(keys(), ElementsAre(kStolen));
   std::filesystem::rename(path + ".away", path);
