@@ -1,5 +1,7 @@
 """Radios that cannot send, and links whose addresses repeat."""
 
+import re
+
 import pytest
 
 from rig import Network, Router, holds_for, wait_for
@@ -59,3 +61,13 @@ def test_every_link_may_number_its_ends_alike(net: Network) -> None:
             node.run(f"ip -6 address flush dev {interface}")
             node.run(f"ip address add fe80::{address}/64 dev {interface} nodad")
     net.start(*routers)
+
+
+def test_babel_has_the_priority_that_a_vlans_egress_map_names_for_network_control(net: Network) -> None:
+    """`egress-qos-map 7:7` compares all of a priority's bits, as this rule does."""
+    router, other = net.line(2)
+    router.nft('table netdev qos { chain out { type filter hook egress device "to-r1" priority 0; '
+               "udp dport 6696 meta priority 0:7 counter accept; udp dport 6696 counter; }; }")
+    net.start(router, other)
+    mapped, unmapped = map(int, re.findall(r"packets (\d+)", router.run("nft list table netdev qos")))
+    assert mapped > 0 and unmapped == 0
