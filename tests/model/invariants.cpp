@@ -1,6 +1,7 @@
 #include "model/steps.hpp"
 
-// The invariants that are about states. Turn and start() check those that are about steps: 1, 2, 5 and 7.
+// The invariants that are about states. Turn and start() check those that are about steps: 1, 2, 5, 7, 10
+// and 14.
 namespace tidemesh::model {
 namespace {
 
@@ -52,6 +53,10 @@ const char* fault_in_lease(const World& world, Index index, bool agreed) {
     const auto& theirs = world.phones[other].lease;
     if (theirs && theirs->address == lease.address) return "6: one fragment has granted an address twice";
   }
+  const auto& first = world.phones[0].lease;
+  if (index > 0 && lease.drawn && first && first->resident && first->address == lease.address &&
+      !history.aged_apart && !history.disk_lost)
+    return "13: an address is drawn whose lease was renewed unheard";
   // Only a grant that was made in ignorance of it may take a firm lease. One that no owner has backed may
   // also lose to the owner's, which takes a split or a stand-in.
   const bool safe = !history.aged_apart && !history.disk_lost;

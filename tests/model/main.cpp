@@ -9,15 +9,25 @@ namespace {
 
 using namespace tidemesh::model;
 
-const std::map<std::string, Safeguard> kSafeguards{
-    {"reservation", Safeguard::reservation},         {"saved_loan", Safeguard::saved_loan},
-    {"unused_only", Safeguard::unused_only},         {"no_consent", Safeguard::no_consent},
-    {"introduction", Safeguard::introduction},       {"wariness", Safeguard::wariness},
-    {"consultation", Safeguard::consultation},       {"fresh_nonce", Safeguard::fresh_nonce},
-    {"generation_zero", Safeguard::generation_zero}, {"last_look", Safeguard::last_look},
-    {"absent_last", Safeguard::absent_last},         {"given_back", Safeguard::given_back},
-    {"dated_answer", Safeguard::dated_answer},       {"saved_outcome", Safeguard::saved_outcome},
-    {"dated_grant", Safeguard::dated_grant},         {"dated_decline", Safeguard::dated_decline}};
+const std::map<std::string, Safeguard> kSafeguards{{"reservation", Safeguard::reservation},
+                                                   {"saved_loan", Safeguard::saved_loan},
+                                                   {"unused_only", Safeguard::unused_only},
+                                                   {"no_consent", Safeguard::no_consent},
+                                                   {"introduction", Safeguard::introduction},
+                                                   {"wariness", Safeguard::wariness},
+                                                   {"consultation", Safeguard::consultation},
+                                                   {"fresh_nonce", Safeguard::fresh_nonce},
+                                                   {"generation_zero", Safeguard::generation_zero},
+                                                   {"last_look", Safeguard::last_look},
+                                                   {"absent_last", Safeguard::absent_last},
+                                                   {"given_back", Safeguard::given_back},
+                                                   {"dated_answer", Safeguard::dated_answer},
+                                                   {"saved_outcome", Safeguard::saved_outcome},
+                                                   {"dated_grant", Safeguard::dated_grant},
+                                                   {"dated_decline", Safeguard::dated_decline},
+                                                   {"long_rest", Safeguard::long_rest},
+                                                   {"kept_lapse", Safeguard::kept_lapse},
+                                                   {"kept_rank", Safeguard::kept_rank}};
 
 int run(int count, char** arguments) {
   CLI::App app{"Search every state of the ownership rules within a budget. Exits 1 at a fault."};
@@ -49,6 +59,9 @@ int run(int count, char** arguments) {
   app.add_flag("--apart", bounds.apart, "One router starts cut off");
   app.add_flag("--stranded", bounds.stranded, "It has granted a lease since")->needs("--apart");
   app.add_flag("--rebooted", bounds.rebooted, "It has then lost power for a while")->needs("--apart");
+  app.add_flag("--unheard", bounds.unheard, "The late lease has been renewed beyond the cut")
+      ->needs("--late", "--apart");
+  app.add_flag("--unready", bounds.unready, "It has yet to become ready")->needs("--rebooted");
   app.add_flag("--roomy", bounds.roomy, "The pool counts as large");
   app.add_flag("--crowded", bounds.crowded, "The pool counts as tight, though not small")
       ->excludes("--roomy");

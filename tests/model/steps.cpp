@@ -148,6 +148,9 @@ void pass(World& world, const Bounds& bounds, Duration time) {
   for (Index index = 0; index < kRouters; ++index) {
     Turn turn(world, bounds, index);
     table::ClaimList& table = turn.router().table;
+    for (const Claim& record : table) {
+      if (record.until <= world.now) turn.rules().lapses.on_spent(turn, record);
+    }
     table.erase(
         std::remove_if(table.begin(), table.end(), [&](const Claim& c) { return c.until <= world.now; }),
         table.end());
@@ -260,6 +263,12 @@ void Steps::of_router(Index index) const {
   };
   if (world_.history.split || world_.left.crashes < bounds_.budget.crashes || bounds_.newcomer)
     take({"router {} updates its routes", index}, in_turn([](Turn& turn) { turn.update_routes(); }));
+  if (!world_.routers[index]->ready) {
+    take({"router {} becomes ready", index}, in_turn([](Turn& turn) {
+           turn.router().ready = true;
+           turn.rules().on_ready(turn);
+         }));
+  }
   take({"router {}'s steward times out", index},
        in_turn([](Turn& turn) { turn.rules().on_timeout(turn, std::nullopt); }), &Budget::timeouts);
   for (Index phone = 0; phone < kPhones; ++phone) {
@@ -356,6 +365,7 @@ World first_world(const Bounds& bounds) {
   }
   if (bounds.resident) request(world, bounds, 0, 0, Kind::commit, std::nullopt);
   settle(world, bounds);
+  if (bounds.resident) world.phones[0].lease->resident = true;
   if (bounds.apart) world.cut_off = 0;
   world.history.split = bounds.apart;
   settle(world, bounds);
@@ -371,7 +381,13 @@ World first_world(const Bounds& bounds) {
     start(world, bounds, 0, Disk::kept, std::nullopt);
     settle(world, bounds);
   }
+  Turn(world, bounds, 0).router().ready = !bounds.unready;
   pass(world, bounds, bounds.late ? 1h - 1s : 3s);
+  if (bounds.unheard) {
+    request(world, bounds, 0, 1, Kind::renewing, address_at(0));
+    settle(world, bounds);
+    pass(world, bounds, kWait);
+  }
   world.left = bounds.budget;
   return world;
 }

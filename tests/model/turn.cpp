@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "model/hash.hpp"
+#include "model/steps.hpp"
 
 namespace tidemesh::model {
 namespace {
@@ -77,6 +78,14 @@ void Turn::update_routes() {
     rules().steward.on_rejoined(*this, id);
     at_once_.emplace_back([this] { rules().steward.on_timeout(*this); });
   }
+}
+
+bool Turn::in_step() const {
+  for (Index other = 0; other < kRouters; ++other) {
+    const auto news = [&](const Claim& record) { return is_news(world_, other, index_, record); };
+    if (std::ranges::any_of(world_.routers[other]->table, news)) return false;
+  }
+  return ready();
 }
 
 table::ClaimList Turn::claims_at(Ipv4 address) const {
@@ -158,7 +167,20 @@ void Turn::confirm(Mac phone, Ticket ticket) {
   at_once_.emplace_back([=, this] { rules().granter.on_confirmed(*this, phone, ticket, has_company()); });
 }
 
+// Among the claims of all routers.
+bool Turn::changes_the_winner(const Claim& record) const {
+  table::ClaimList all;
+  for (const auto& router : world_.routers)
+    std::ranges::copy_if(router->table, std::back_inserter(all),
+                         [&](const Claim& c) { return c.address == record.address; });
+  const bool won = table::Standing(all, record.phone, now()).wins();
+  all.push_back(record);
+  return won != table::Standing(all, record.phone, now()).wins();
+}
+
 void Turn::save(const Claim& record, Ticket ticket) {
+  if (!ready() && changes_the_winner(record))
+    world_.fault = "14: a router that is not ready changes a winner";
   if (world_.phones.at(record.phone.bytes[5]).request.transaction == 0)
     world_.fault = "1: a claim with no request";
   const auto own = standing(record.phone, record.address).own;
@@ -228,7 +250,9 @@ void Turn::ack(Mac phone, Ipv4 address, Seconds lease) {
   if (!standing(phone, address).wins()) world_.fault = "5: an ACK for a phone that does not win the address";
   Phone* asker = listening(phone);
   if (asker == nullptr) return;
-  *asker = {.lease = {{address, now() + lease, lease == settings().lease, has_company()}},
+  const bool resident = asker->lease && asker->lease->resident;
+  *asker = {.lease = {{address, now() + lease, lease == settings().lease, has_company(),
+                       asker->request.has_no_lease(), resident}},
             .request = {.transaction = asker->request.transaction}};
 }
 

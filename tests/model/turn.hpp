@@ -33,7 +33,9 @@ class Turn final : public ownership::Environment {
   table::Stamp stamp() const override;
   table::Reading reading_at(Time time) const override { return recalled({.until = time}).deadline; }
   bool caught_up() const override { return true; }
-  bool ready() const override { return true; }
+  bool ready() const override { return router_->ready; }
+  bool renews() const override { return true; }
+  bool in_step() const override;
   // No invariant rests on the second, and the search reaches a stand-in sooner without it.
   bool keeps(Safeguard safeguard) const override {
     return bounds_.without != safeguard && safeguard != Safeguard::owner_first;
@@ -47,7 +49,7 @@ class Turn final : public ownership::Environment {
   bool unlisted(Mac /*phone*/) const override { return bounds_.unlisted; }
   bool saving(Ipv4 address) const override;
   bool still_tentative(const access::LeaseRequest& /*request*/) const override { return true; }
-  bool quorum_in_reach() const override { return !nearest_first().empty(); }
+  bool quorum_in_reach() const override { return ready() && !nearest_first().empty(); }
   bool merging() const override { return false; }
   uint32_t random(uint32_t bound) override;
 
@@ -75,6 +77,7 @@ class Turn final : public ownership::Environment {
 
  private:
   void note_loan(const ownership::Loan& loan);
+  bool changes_the_winner(const Claim& record) const;
   Phone* listening(Mac phone);
   bool has_company() const;
 

@@ -48,6 +48,8 @@ struct Bounds {
   bool apart = false;      // the first router has been cut off for a while
   bool stranded = false;   // the first phone starts with a lease that only that router knows
   bool rebooted = false;   // that router has been off for some seconds since, in which a resident has renewed
+  bool unheard = false;    // the late lease has been renewed beyond that router's cut, and has run out there
+  bool unready = false;    // and has yet to become ready
   bool roomy = false;      // the pool counts as large
   bool crowded = false;    // the pool counts as tight, though not small
   bool unlisted = false;   // no access point lists the phones, so their new leases are tentative
@@ -62,6 +64,7 @@ struct Router {
   RouterId id;
   bool up = false;
   bool restarted = false;
+  bool ready = true;
   ownership::Ownership ownership;
   ownership::Ring ring;
   table::ClaimList table;  // these two are sorted
@@ -71,7 +74,7 @@ struct Router {
   uint8_t nonces = 0;
   uint64_t hash = 0;
   auto fields() {
-    return std::tie(id, up, restarted, ownership, ring, table, disk, stopped, clock_lag, nonces);
+    return std::tie(id, up, restarted, ready, ownership, ring, table, disk, stopped, clock_lag, nonces);
   }
 };
 
@@ -95,7 +98,9 @@ struct Phone {
     Time until;
     bool firm = false;
     bool witnessed = false;
-    auto fields() { return std::tie(address, until, firm, witnessed); }
+    bool drawn = false;     // the phone had asked for any address
+    bool resident = false;  // it has only been renewed since every router knew it
+    auto fields() { return std::tie(address, until, firm, witnessed, drawn, resident); }
   };
 
   std::optional<Lease> lease;  // by the last ACK that it heard
