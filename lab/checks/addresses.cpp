@@ -60,7 +60,8 @@ bool beaten(const Inquiry& inquiry, const Hold& hold, RouterIndex router, Durati
 const Sight* ignored_request(const Inquiry& inquiry, const Hold& hold, Duration more_time = 0s) {
   for (const Bid& bid : inquiry.ledger.bids(hold.phone)) {
     if (bid.t < hold.acks.back()->t || bid.heard() || bid.sight->address != hold.address) continue;
-    const Duration due = inquiry.answer_due(*bid.sight, kTimeToAnswer + inquiry.timeline.slack() + more_time);
+    const Duration due =
+        inquiry.answer_due(*bid.sight, kTimeToAnswer + inquiry.timeline.slack(bid.t) + more_time);
     if (due < hold.end && inquiry.belongs(hold.address, bid.sight->router) &&
         !may_lose(inquiry, hold, bid.sight->router, due) &&
         !may_lose(inquiry, hold, bid.sight->router, bid.t) &&
@@ -149,7 +150,7 @@ bool just_thrown_off(const Inquiry& inquiry, const Sight& deauth, const Stay& st
 void check_deauthentication(Inquiry& inquiry, const Sight& sight) {
   const Hold* hold = inquiry.ledger.hold_at(sight.phone, sight.t);
   const Use* use = inquiry.ledger.use_at(sight.phone, sight.t - 1us);
-  const Duration since = sight.t - inquiry.timeline.reach_limit();
+  const Duration since = sight.t - inquiry.timeline.reach_limit(sight.t);
   if (hold == nullptr || use == nullptr || inquiry.ledger.cloned(sight.phone, sight.t)) return;
   // An access point that still lists a phone reports nothing of its return, unless it is made to associate
   // again.
@@ -169,7 +170,7 @@ void check_deauthentication(Inquiry& inquiry, const Sight& sight) {
 
 // A packet for the address was delivered to `taker`, at that router.
 bool check_delivery(Inquiry& inquiry, const Hold& hold, PhoneIndex taker, RouterIndex router, Duration t) {
-  const Duration since = t - inquiry.timeline.reach_limit();
+  const Duration since = t - inquiry.timeline.reach_limit(t);
   if (!inquiry.timeline.settled(router, since, t) || !knows(inquiry, router, hold, since) ||
       !knows(inquiry, router, hold, t) || may_lose(inquiry, hold, router, since, taker) ||
       may_lose(inquiry, hold, router, t, taker))
@@ -190,7 +191,7 @@ void check_deliveries(Inquiry& inquiry, const Series& series) {
     for (const Hold* hold : ledger.holds_of(probe.address)) {
       if (ledger.identity(hold->phone) == ledger.identity(taker) || !hold->covers(probe.sent)) continue;
       const Stay* stay = ledger.stay_at(taker, probe.sent);
-      if (stay == nullptr || stay->end < probe.sent + inquiry.timeline.reach_limit()) continue;
+      if (stay == nullptr || stay->end < probe.sent + inquiry.timeline.reach_limit(probe.sent)) continue;
       if (ledger.cloned(hold->phone, probe.sent) || ledger.cloned(taker, probe.sent)) continue;
       if (!check_delivery(inquiry, *hold, taker, stay->router, probe.sent)) return;
     }

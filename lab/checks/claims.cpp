@@ -8,7 +8,8 @@ namespace {
 // When the claim runs out, if its routers run all the while.
 Duration lapse_of(const Inquiry& inquiry, const Bid& bid) {
   const Sight& sight = *bid.sight;
-  const Duration asked = inquiry.timeline.running_from(sight.router, bid.t) + inquiry.timeline.serve_limit();
+  const Duration asked =
+      inquiry.timeline.running_from(sight.router, bid.t) + inquiry.timeline.serve_limit(bid.t);
   // A router that was slow to save a claim allows as long again for the next try.
   const Duration slow = sight.t - bid.t > 2s ? sight.t - bid.t : 0s;
   Duration lapse = bid.heard() ? sight.t + Seconds(sight.lease_s) + slow : asked + inquiry.scenario.lease;
@@ -35,7 +36,7 @@ Duration revived_until(const Inquiry& inquiry, const Bid& bid, Duration t) {
              std::min(start->t, std::max(until, lapse_of(inquiry, bid)));
     };
     if (std::ranges::any_of(start->routers, ran) || start->disk == Disk::old)
-      until = start->t + length + timeline.merge_limit();
+      until = start->t + length + timeline.merge_limit(start->t);
   }
   return until;
 }
@@ -47,7 +48,7 @@ bool seen_out(const Inquiry& inquiry, const Bid& bid, RouterIndex router, Durati
   const Spell* spell = timeline.spell_at(router, t);
   return !inquiry.scenario.ipv6 && spell != nullptr && spell->booted < bid.t &&
          timeline.bound(router, bid.sight->router, bid.t) &&
-         t >= lapse_of(inquiry, bid) + timeline.merge_limit();
+         t >= lapse_of(inquiry, bid) + timeline.merge_limit(t);
 }
 
 // The NAK that ended the claim at a router which knew it, or null.
@@ -78,7 +79,7 @@ bool released(const Inquiry& inquiry, const Bid& bid, RouterIndex router, Durati
   const Hold* hold = bid.heard() ? inquiry.ledger.hold_at(bid.sight->phone, bid.sight->t) : nullptr;
   if (hold == nullptr || !hold->ended_by(Saw::released) || inquiry.scenario.ipv6) return false;
   const Sight& release = *hold->ending;
-  const Duration known = release.t + timeline.known_limit();
+  const Duration known = release.t + timeline.known_limit(release.t);
   return known <= t && timeline.starts(bid.t, t).empty() &&
          timeline.settled(release.router, release.t, known) &&
          knows(inquiry, release.router, *bid.sight, release.t - 1us) &&
@@ -88,7 +89,7 @@ bool released(const Inquiry& inquiry, const Bid& bid, RouterIndex router, Durati
 // Its router knew the hold for as long as it had the request, so it had no right to save a claim for a phone
 // that had none.
 bool forbidden(const Inquiry& inquiry, const Bid& bid, const Hold& hold, Duration t) {
-  const Duration last = std::min(t, bid.t + inquiry.timeline.serve_limit());
+  const Duration last = std::min(t, bid.t + inquiry.timeline.serve_limit(bid.t));
   const Hold* own = inquiry.ledger.hold_at(bid.sight->phone, bid.t);
   return !bid.heard() && (own == nullptr || own->address != hold.address) &&
          knows(inquiry, bid.sight->router, hold, bid.t) && knows(inquiry, bid.sight->router, hold, last);
@@ -100,9 +101,9 @@ bool may_stand(const Inquiry& inquiry, const Bid& bid, RouterIndex router, Durat
   const Timeline& timeline = inquiry.timeline;
   if (bid.t > t) return false;
   if (t < revived_until(inquiry, bid, t) && !seen_out(inquiry, bid, router, t)) return true;
-  if (t >= lapse_of(inquiry, bid) + timeline.known_limit()) return false;
+  if (t >= lapse_of(inquiry, bid) + timeline.known_limit(bid.t)) return false;
   const Sight* ending = bid.ending;
-  if (ending == nullptr || t < ending->t + timeline.known_limit()) return true;
+  if (ending == nullptr || t < ending->t + timeline.known_limit(ending->t)) return true;
   return !timeline.together(ending->router, router, ending->t, t) ||
          !timeline.bound(ending->router, router, t) || ending_of(inquiry, bid) == nullptr;
 }
@@ -138,7 +139,7 @@ Strength strength_of(const Inquiry& inquiry, std::span<const Bid* const> bids, D
     // A repeat of the request may have crossed the ACK, and been granted again unheard.
     const auto promoted = [&](const TableEvent* event) {
       return event->kind == EventKind::lease && event->firm && event->phone == sight.phone &&
-             sight.t <= event->t && event->t <= std::min(t, sight.t + inquiry.timeline.serve_limit());
+             sight.t <= event->t && event->t <= std::min(t, sight.t + inquiry.timeline.serve_limit(sight.t));
     };
     if (bid->heard() && !inquiry.scenario.ipv6) {
       return bid->t < sight.requested && inquiry.timeline.largest_size(sight.router, bid->t, t) >= kQuorum &&

@@ -9,7 +9,7 @@ namespace {
 // A phone that shares the hold's address came or went in the ten seconds up to `t`.
 bool stirred(const Inquiry& inquiry, const Hold& hold, Duration t) {
   const Ledger& ledger = inquiry.ledger;
-  const Duration since = t - inquiry.timeline.merge_limit();
+  const Duration since = t - inquiry.timeline.merge_limit(t);
   const auto lately = [&](Duration moment) { return since < moment && moment <= t; };
   // A third clone arrives before it has a lease of its own.
   for (PhoneIndex phone = 0; phone < inquiry.scenario.phones.size(); ++phone) {
@@ -27,7 +27,7 @@ bool stirred(const Inquiry& inquiry, const Hold& hold, Duration t) {
 // Two phones with one MAC address stand still at different routers.
 void check_pair(Inquiry& inquiry, const Hold& hold, const Stay& one, const Stay& other, Duration from,
                 Duration to) {
-  const Duration due = from + inquiry.timeline.merge_limit();
+  const Duration due = from + inquiry.timeline.merge_limit(from);
   if (due >= to || one.router == other.router || !inquiry.timeline.bound(one.router, other.router, from))
     return;
   if (!inquiry.timeline.together(one.router, other.router, from, to)) return;
@@ -51,7 +51,7 @@ void check_pair(Inquiry& inquiry, const Hold& hold, const Stay& one, const Stay&
   for (const TableEvent* event : inquiry.said.about(hold.address, one.router)) {
     if (event->kind != EventKind::location || std::exchange(place, event->at) == event->at) continue;
     if (event->t <= due || event->t >= to || stirred(inquiry, hold, event->t) ||
-        !inquiry.timeline.faults(event->t - inquiry.timeline.merge_limit(), event->t).empty())
+        !inquiry.timeline.faults(event->t - inquiry.timeline.merge_limit(event->t), event->t).empty())
       continue;
     inquiry.miss(Check::conflict_settled, event->t,
                  "{} and its clone have not settled: the route moves to {}", inquiry.lease(hold),

@@ -49,7 +49,7 @@ Grid<bool> catching_up(const Inquiry& inquiry, size_t seconds) {
   for (const Merge& merge : timeline.merges()) {
     for (size_t side = merge.sides[1].size() >= kQuorum ? 0 : 1; side < merge.sides.size(); ++side) {
       for (const RouterIndex router : merge.sides[side])
-        mark(router, merge.t, merge.t + timeline.merge_limit());
+        mark(router, merge.t, merge.t + timeline.merge_limit(merge.t));
     }
   }
   return busy;

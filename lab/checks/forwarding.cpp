@@ -22,7 +22,7 @@ void check_loops(Inquiry& inquiry) {
     inquiry.verdict.loop.add(loop.last - loop.first);
     if (inquiry.timeline.faults(loop.first - kKnownLimit, loop.first).empty())
       inquiry.saw("loops_from_roams");
-    const Duration overdue = loop.last - loop.first - kLoopLimit - inquiry.timeline.slack();
+    const Duration overdue = loop.last - loop.first - kLoopLimit - inquiry.timeline.slack(loop.first);
     if (overdue <= 0s) continue;
     inquiry.miss(Check::no_long_loop, loop.first + kLoopLimit,
                  "{} for {} looped through {} from t={:.3f} to t={:.3f}",

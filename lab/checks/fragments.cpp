@@ -28,7 +28,7 @@ bool chosen_by_router(const Inquiry& inquiry, const Hold& hold, const Sight& ack
 // The fragment is calm, and has the address's owner and every router that may have borrowed it.
 bool owner_can_back(const Inquiry& inquiry, const Sight& ack) {
   const Timeline& timeline = inquiry.timeline;
-  if (!timeline.faults(ack.asked - timeline.reach_limit(), ack.t).empty()) return false;
+  if (!timeline.faults(ack.asked - timeline.reach_limit(ack.asked), ack.t).empty()) return false;
   const auto steady = [&](RouterIndex other) { return timeline.steady(ack.router, other, ack.asked, ack.t); };
   for (RouterIndex other = 0; other < inquiry.scenario.routers.size(); ++other) {
     if (timeline.together(ack.router, other, ack.t, ack.t) && !steady(other)) return false;
@@ -52,7 +52,7 @@ Duration counted_from(const Inquiry& inquiry, const Sight& ack) {
         ack.asked <= event->t && event->t <= ack.t &&
         inquiry.timeline.settled(ack.router, ack.asked, ack.t) &&
         inquiry.timeline.disk_works(ack.router, ack.asked, ack.t))
-      return std::max(ack.asked, event->t - inquiry.timeline.known_limit());
+      return std::max(ack.asked, event->t - inquiry.timeline.known_limit(event->t));
   }
   return ack.asked;
 }

@@ -136,7 +136,7 @@ Duration Inquiry::answer_due(const Sight& request, Duration limit) const {
 }
 
 bool Inquiry::has_quorum(RouterIndex index, Duration from, Duration to) const {
-  const Duration lately = from - timeline.reach_limit();
+  const Duration lately = from - timeline.reach_limit(from);
   size_t sure = 0;
   for (RouterIndex other = 0; other < scenario.routers.size() && sure < kQuorum; ++other)
     sure += timeline.steady(index, other, from, to);

@@ -14,7 +14,7 @@ std::vector<RouterIndex> possible_witnesses(const Inquiry& inquiry, const Sight&
   std::vector<RouterIndex> witnesses;
   bool sure = false;
   for (const Truth::Edge& edge : timeline.edges(ack.router)) {
-    const Duration from = ack.requested - kNotice - timeline.slack();
+    const Duration from = ack.requested - kNotice - timeline.slack(ack.requested);
     if (timeline.usable_sometime(edge.link, from, ack.t)) witnesses.push_back(edge.to);
     sure = sure || (timeline.usable_throughout(edge.link, from, ack.t) &&
                     timeline.settled(edge.to, from, ack.t) && timeline.disk_works(edge.to, from, ack.t));
@@ -26,8 +26,8 @@ std::vector<RouterIndex> possible_witnesses(const Inquiry& inquiry, const Sight&
 std::vector<const Duty*> elders(const Timeline& timeline, const std::vector<Duty>& latest, Duration t) {
   std::vector<const Duty*> found(latest.size());
   for (const Duty& duty : latest) {
-    if (duty.until <= t || duty.due + timeline.known_limit() > t) continue;
-    if (!timeline.settled(duty.router, t - timeline.known_limit(), t)) continue;
+    if (duty.until <= t || duty.due + timeline.known_limit(duty.due) > t) continue;
+    if (!timeline.settled(duty.router, t - timeline.known_limit(t), t)) continue;
     const Duty*& elder = found[timeline.fragment(duty.router, t)];
     if (elder == nullptr || duty.due < elder->due) elder = &duty;
   }
@@ -40,7 +40,7 @@ bool running(const Sight& ack, Duration t) { return ack.t <= t && t < expiry_of(
 
 std::vector<Duty> duties(const Inquiry& inquiry, const Sight& ack, Duration until) {
   const Timeline& timeline = inquiry.timeline;
-  const Duration first = std::max<Duration>(ack.t + timeline.known_limit(), 0s);
+  const Duration first = std::max<Duration>(ack.t + timeline.known_limit(ack.t), 0s);
   if (first > until) return {};
   std::vector<Duration> moments{first};
   std::ranges::copy(timeline.checkpoints(first, until), std::back_inserter(moments));
@@ -57,7 +57,7 @@ std::vector<Duty> duties(const Inquiry& inquiry, const Sight& ack, Duration unti
       const auto passes_on = [&](RouterIndex keeper) {
         const bool spread = keeper == router ||
                             timeline.has_run(keeper, ack.t, timeline.known_limit()) <= t ||
-                            timeline.settled(keeper, t - timeline.known_limit(), t);
+                            timeline.settled(keeper, t - timeline.known_limit(t), t);
         // The claim was written between these two, and an old disk may be from then.
         const bool kept =
             timeline.disk_kept(keeper, ack.requested, t) && timeline.disk_kept(keeper, ack.t, t);

@@ -29,7 +29,7 @@ void check_origins(Inquiry& inquiry, Ipv4 address) {
     // A loser solicits while its lease still runs, or its neighbour discovery stands for that.
     const auto named = [&](const TableEvent& event) {
       return event.kind == EventKind::conflict && event.router == first->router && event.other == phone &&
-             std::chrono::abs(first->t - event.t) < inquiry.timeline.serve_limit();
+             std::chrono::abs(first->t - event.t) < inquiry.timeline.serve_limit(event.t);
     };
     const bool lost = inquiry.scenario.ipv6 && std::ranges::any_of(inquiry.record.table_events, named);
     if (lost || std::ranges::any_of(ledger.bids(phone), asks)) continue;
@@ -185,7 +185,7 @@ void check_spread(Inquiry& inquiry, const Hold& hold, const Sight& ack, Duration
 
 // Events show that a router took a lease. Only its table shows that it kept it, for as long as it should.
 void check_kept(Inquiry& inquiry, const Hold& hold) {
-  const Duration limit = inquiry.timeline.known_limit();
+  const Duration limit = inquiry.timeline.known_limit(inquiry.end);
   const Sight& ack = hold.ack_at(inquiry.end - 2 * limit);
   const Mac mac = phone_mac(inquiry.scenario, hold.phone);
   for (const Duty& duty : duties(inquiry, ack, inquiry.end - limit)) {
@@ -225,8 +225,9 @@ void check_leases(Inquiry& inquiry) {
         std::min({hold->end - kLastMoments, inquiry.end, revoked != nullptr ? revoked->t : kForever});
     for (size_t i = 0; i < hold->acks.size(); ++i) {
       const Sight& ack = *hold->acks[i];
-      const Duration renewed =
-          i + 1 < hold->acks.size() ? hold->acks[i + 1]->t + inquiry.timeline.known_limit() : kForever;
+      const Duration renewed = i + 1 < hold->acks.size()
+                                   ? hold->acks[i + 1]->t + inquiry.timeline.known_limit(hold->acks[i + 1]->t)
+                                   : kForever;
       check_spread(inquiry, *hold, ack, std::min({over, renewed, expiry_of(ack) - kLastMoments}));
     }
     if (over == inquiry.end) check_kept(inquiry, *hold);

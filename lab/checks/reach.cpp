@@ -26,8 +26,7 @@ class Stretch {
         hold_(hold),
         stay_(stay),
         probes_(probes),
-        findable_(findable_from(inquiry.ledger, hold, probes.front().sent)),
-        limit_(inquiry.timeline.reach_limit()) {}
+        findable_(findable_from(inquiry.ledger, hold, probes.front().sent)) {}
 
   void check() {
     const bool from_the_start = probes_.front().sent < findable_ + 500ms;
@@ -44,8 +43,9 @@ class Stretch {
           std::find_if(lost, probes_.end(), [](const Probe& probe) { return probe.arrived != kLost; });
       const Duration over = next != probes_.end() ? end_of({lost, next}, *next) : probes_.back().sent + 1us;
       const bool leading = lost == probes_.begin() && from_the_start;
-      const Duration due = std::max(
-          findable_ + limit_, leading ? kLongAgo : lost->sent + kShortestOutage + inquiry_.timeline.slack());
+      const Duration due =
+          std::max(findable_ + limit(findable_),
+                   leading ? kLongAgo : lost->sent + kShortestOutage + inquiry_.timeline.slack(lost->sent));
       const size_t missing = std::ranges::count(lost, next, false, &Probe::faded);
       if (missing >= kFewestLost && over > due) {
         missed = missed || !excused({lost, next}, due, over);
@@ -56,6 +56,8 @@ class Stretch {
   }
 
  private:
+  Duration limit(Duration t) const { return inquiry_.timeline.reach_limit(t); }
+
   // A few probes that only faded just before one arrived do not show that the outage went on.
   static Duration end_of(std::span<const Probe> lost, const Probe& next) {
     const size_t faded =
@@ -77,7 +79,7 @@ class Stretch {
     if (!series_.upstream) return {probe.from};
     if (series_.end == Series::End::phone) {
       const bool steady = series_.peer != kNone && owed(inquiry_, series_.peer, t, t) &&
-                          inquiry_.ledger.stay_at(series_.peer, t)->begin + limit_ + kShortestOutage <= t;
+                          inquiry_.ledger.stay_at(series_.peer, t)->begin + limit(t) + kShortestOutage <= t;
       return steady ? std::vector{inquiry_.ledger.stay_at(series_.peer, t)->router}
                     : std::vector<RouterIndex>();
     }
@@ -94,14 +96,14 @@ class Stretch {
   // The mesh may choose any that is nearly as near as the nearest that works.
   std::vector<RouterIndex> near_uplinks(Duration t) const {
     const std::vector<uint32_t> now = inquiry_.timeline.hops_from(stay_.router, t, t);
-    const std::vector<uint32_t> lately = inquiry_.timeline.hops_from(stay_.router, t - limit_, t);
+    const std::vector<uint32_t> lately = inquiry_.timeline.hops_from(stay_.router, t - limit(t), t);
     uint32_t nearest = kNone;
     for (RouterIndex router = 0; router < now.size(); ++router) {
-      if (inquiry_.timeline.has_provider(router, t - limit_, t)) nearest = std::min(nearest, now[router]);
+      if (inquiry_.timeline.has_provider(router, t - limit(t), t)) nearest = std::min(nearest, now[router]);
     }
     std::vector<RouterIndex> uplinks;
     for (RouterIndex router = 0; router < now.size() && nearest != kNone; ++router) {
-      if (inquiry_.timeline.has_provider(router, t - limit_, t - limit_) && lately[router] <= nearest + 2)
+      if (inquiry_.timeline.has_provider(router, t - limit(t), t - limit(t)) && lately[router] <= nearest + 2)
         uplinks.push_back(router);
     }
     return uplinks;
@@ -115,10 +117,10 @@ class Stretch {
     std::vector<RouterIndex> routers = far_ends(probe, t);
     const auto bound = [&](RouterIndex far) { return far != kNone && timeline.bound(far, stay_.router, t); };
     if (std::ranges::none_of(routers, bound)) return false;
-    const auto lost_provider = [&](RouterIndex far) { return !timeline.has_provider(far, t - limit_, t); };
+    const auto lost_provider = [&](RouterIndex far) { return !timeline.has_provider(far, t - limit(t), t); };
     if (to_internet() && std::ranges::any_of(routers, lost_provider)) return false;
     if (first.from != kNone && first.from != probe.from) routers.push_back(first.from);
-    return std::ranges::none_of(timeline.faults(t - limit_, t), [&](const Fault& fault) {
+    return std::ranges::none_of(timeline.faults(t - limit(t), t), [&](const Fault& fault) {
       const auto lengthened = [&](RouterIndex far) {
         return far != kNone && timeline.lengthens(fault, stay_.router, far);
       };
@@ -136,7 +138,7 @@ class Stretch {
       const bool stranded = fault.kind == Fault::Kind::down && probe.arrived == kLost && since >= 0s &&
                             path.routers.size() > 1 && path.routers.back() != stay_.router &&
                             std::ranges::count(link.ends, path.routers.back()) > 0;
-      return -kShortestOutage <= since && since <= limit_ && (stranded || path.uses(link));
+      return -kShortestOutage <= since && since <= limit(fault.t) && (stranded || path.uses(link));
     });
   }
 
@@ -215,7 +217,6 @@ class Stretch {
   const Stay& stay_;
   std::span<const Probe> probes_;
   Duration findable_;
-  Duration limit_;
 };
 
 void check_series(Inquiry& inquiry, Waits& waits, const std::vector<bool>& crowded, const Series& series) {

@@ -57,12 +57,12 @@ bool too_few_phones(const Inquiry& inquiry, size_t addresses) {
 // Some router is out of its reach, or has only just come, and may have renewed any lease that has run out.
 bool misses_news(const Inquiry& inquiry, RouterIndex router, Duration from, Duration to) {
   const Timeline& timeline = inquiry.timeline;
-  const Duration since = from - timeline.merge_limit() - kKnownLimit;
+  const Duration since = from - timeline.merge_limit(from) - kKnownLimit;
   const std::vector<bool> heard = timeline.heard_of(router, to);
   for (RouterIndex other = 0; other < heard.size(); ++other) {
     if (heard[other] && !timeline.together(router, other, since, to)) return true;
   }
-  return !timeline.faults(since, to).empty() || timeline.slack() > 0s;
+  return !timeline.faults(since, to).empty() || timeline.slack(from) > 0s;
 }
 
 // Other phones may have every address that the fragment may hand out.
@@ -141,8 +141,7 @@ bool check_unanswered(Inquiry& inquiry, const Sight& first, const Sight& last, D
 
 // These are all that a phone sent between one ACK and the next, which came at `answered`.
 void check_requests(Inquiry& inquiry, std::span<const Sight* const> requests, Duration answered) {
-  const Duration limit = inquiry.timeline.serve_limit();
-  if (requests.empty() || answered < 0s || answered - requests.front()->t <= limit) return;
+  if (requests.empty() || answered < 0s || answered - requests.front()->t <= kServeLimit) return;
   const PhoneIndex phone = requests.front()->phone;
   inquiry.saw("unanswered");
   const auto declined = [&](const Sight* sight) {
@@ -158,6 +157,7 @@ void check_requests(Inquiry& inquiry, std::span<const Sight* const> requests, Du
     if (request->asking != Asking::reboot && request->address != Ipv4{} &&
         !inquiry.belongs(request->address, request->router))
       continue;
+    const Duration limit = inquiry.timeline.serve_limit(request->t);
     Duration due = inquiry.answer_due(*request, limit);
     if (due < answered && disputed(inquiry, *request, due))
       due = inquiry.answer_due(*request, limit + kPatience);

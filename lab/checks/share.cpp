@@ -67,7 +67,7 @@ Share::Share(const Inquiry& inquiry, RouterIndex router, Duration from, Duration
   const std::vector<Seat> seats = seats_of(inquiry, router, to);
   const Timeline& timeline = inquiry.timeline;
   const auto long_gone = [&](RouterIndex other) {
-    const Duration since = from - kLeftAlone - timeline.known_limit();
+    const Duration since = from - kLeftAlone - timeline.known_limit(from);
     const auto met = [&](const Fault& fault) { return timeline.together(router, other, fault.t, fault.t); };
     return since > 0s && timeline.starts(since, to).empty() &&
            !timeline.together(router, other, since, since) &&

@@ -58,7 +58,7 @@ std::string describe(const Inquiry& inquiry, const Entry& entry) {
 // News of the address began within the last five seconds, or while real routers were being asked for their
 // tables, and may still be on its way.
 bool in_flux(const Inquiry& inquiry, Ipv4 address) {
-  const Duration since = inquiry.end - inquiry.timeline.known_limit();
+  const Duration since = inquiry.end - inquiry.timeline.known_limit(inquiry.end);
   std::set<std::tuple<EventKind, PhoneIndex, uint32_t>> old;
   for (const TableEvent* event : inquiry.said.about(address)) {
     if (event->t < since) old.emplace(event->kind, event->phone, event->version);
@@ -107,7 +107,7 @@ void compare(Inquiry& inquiry, const TableDump& one, const TableDump& other, std
 
 // A phone that has stood still for ten seconds is where the tables say.
 void check_location(Inquiry& inquiry, const Hold& hold) {
-  const Duration since = inquiry.end - inquiry.timeline.merge_limit();
+  const Duration since = inquiry.end - inquiry.timeline.merge_limit(inquiry.end);
   const Stay* stay = inquiry.served(hold.phone, since, inquiry.end);
   if (stay == nullptr || hold.begin() > since || hold.end < inquiry.end + kKnownLimit) return;
   if (findable_from(inquiry.ledger, hold, inquiry.end) > since ||
@@ -120,7 +120,7 @@ void check_location(Inquiry& inquiry, const Hold& hold) {
     if (!inquiry.timeline.bound(stay->router, table.router, inquiry.end)) continue;
     if (entry.claims.empty()) continue;  // which is for lease_known to judge
     if (inquiry.timeline.path_hit(std::array{stay->router, table.router},
-                                  inquiry.end - inquiry.timeline.reach_limit(), inquiry.end))
+                                  inquiry.end - inquiry.timeline.reach_limit(inquiry.end), inquiry.end))
       continue;
     inquiry.violate(Check::conflict_settled, table.t,
                     "{} is at {} since t={:.3f}, and at the end {} has [{}]", inquiry.lease(hold),
@@ -137,7 +137,8 @@ void check_tables(Inquiry& inquiry) {
   std::map<RouterIndex, const TableDump*> firsts;  // by fragment
   std::set<Ipv4> passed;
   for (const TableDump& table : inquiry.record.tables) {
-    if (!timeline.settled(table.router, inquiry.end - timeline.known_limit(), inquiry.end)) continue;
+    if (!timeline.settled(table.router, inquiry.end - timeline.known_limit(inquiry.end), inquiry.end))
+      continue;
     const TableDump& first =
         *firsts.try_emplace(timeline.fragment(table.router, inquiry.end), &table).first->second;
     if (&first != &table && timeline.bound(first.router, table.router, inquiry.end))

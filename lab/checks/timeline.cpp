@@ -27,35 +27,45 @@ bool on_throughout(const std::vector<Duration>& toggles, Duration from, Duration
   return (next - toggles.begin()) % 2 == 1 && (next == toggles.end() || *next > to);
 }
 
-// Time for three round trips over the slow links that a path can hold, and for the table to cross the
-// slowest.
-Duration slack_of(const Scenario& scenario, const Truth& graph, size_t leases) {
+// The slack is the time for three round trips over the slow links that a path can hold, and for the table to
+// cross the slowest. It counts for deadlines that are running as a link turns slow. When that is over, what
+// is on its way must still arrive, and the rest is as a merge.
+std::vector<SlowSpell> slow_spells(const Scenario& scenario, const Truth& graph, size_t leases) {
   constexpr Duration kSlowDelay = 25ms;
   constexpr uint32_t kSlowKbps = 1000;
   constexpr size_t kFrameBytes = 1500;
   constexpr size_t kLeaseBytes = 200;
-  std::vector<Duration> costs(scenario.links.size());
-  Duration table{};
-  const auto take = [&](LinkIndex index, const LinkSpec& link) {
-    if (link.delay + link.jitter < kSlowDelay && link.kbps >= kSlowKbps) return;
-    costs[index] = std::max(costs[index], link.delay + link.jitter + airtime(kFrameBytes, link.kbps));
-    table = std::max(table, airtime(leases * kLeaseBytes, link.kbps));
-  };
-  std::vector<LinkSpec> links = scenario.links;
-  for (LinkIndex index = 0; index < links.size(); ++index) take(index, links[index]);
-  for (const Step& step : scenario.steps) {
-    for (const LinkChange& change : step.links) {
-      change.apply(links[change.link]);
-      take(change.link, links[change.link]);
-    }
-  }
   std::vector<uint32_t> hops = graph.hops_from(0);
   std::erase(hops, kNone);
   const size_t longest =
-      hops.size() < scenario.routers.size() ? costs.size() : 2 * size_t{std::ranges::max(hops)};
-  std::ranges::sort(costs, std::greater());
-  costs.resize(std::min(longest, scenario.routers.size() - 1));
-  return 6 * std::accumulate(costs.begin(), costs.end(), Duration{}) + table;
+      std::min(scenario.routers.size() - 1,
+               hops.size() < scenario.routers.size() ? SIZE_MAX : 2 * size_t{std::ranges::max(hops)});
+  std::vector<SlowSpell> spells;
+  std::vector<LinkSpec> links = scenario.links;
+  Duration since = kLongAgo;
+  const auto close = [&](Duration t) {
+    std::vector<Duration> costs;
+    Duration table{};
+    for (const LinkSpec& link : links) {
+      if (link.delay + link.jitter < kSlowDelay && link.kbps >= kSlowKbps) continue;
+      costs.push_back(link.delay + link.jitter + airtime(kFrameBytes, link.kbps));
+      table = std::max(table, airtime(leases * kLeaseBytes, link.kbps));
+    }
+    const Duration begin = std::exchange(since, t);
+    if (costs.empty()) return;
+    std::ranges::sort(costs, std::greater());
+    const Duration end = t + 2 * costs.front() + table + kMergeLimit;
+    costs.resize(std::min(longest, costs.size()));
+    spells.push_back(
+        {begin - kMergeLimit, end, 6 * std::accumulate(costs.begin(), costs.end(), Duration{}) + table});
+  };
+  for (const Step& step : scenario.steps) {
+    if (step.verb != Verb::degrade) continue;
+    close(step.t);
+    for (const LinkChange& change : step.links) change.apply(links[change.link]);
+  }
+  close(-kLongAgo);
+  return spells;
 }
 
 }  // namespace
@@ -63,9 +73,8 @@ Duration slack_of(const Scenario& scenario, const Truth& graph, size_t leases) {
 Timeline::Timeline(const Scenario& scenario, const std::function<size_t(Duration)>& leases_at)
     : scenario_(scenario),
       graph_(scenario),
-      slack_(slack_of(scenario, graph_, leases_at(scenario.length))),
-      merge_limit_(slack_ +
-                   kMergeLimit * std::max(kStatedLeases, leases_at(scenario.length)) / kStatedLeases),
+      slow_spells_(slow_spells(scenario, graph_, leases_at(scenario.length))),
+      merge_limit_(kMergeLimit * std::max(kStatedLeases, leases_at(scenario.length)) / kStatedLeases),
       routers_(scenario.routers.size()),
       toggles_(scenario.links.size()) {
   follow_routers(leases_at);
@@ -77,7 +86,8 @@ Timeline::Timeline(const Scenario& scenario, const std::function<size_t(Duration
     for (const Spell& spell : router.spells) {
       changes.insert({spell.begin, spell.settled, spell.end});
       if (spell.begin == kLongAgo) continue;
-      checkpoints.insert({spell.settled, spell.settled + reach_limit(), spell.settled + known_limit()});
+      checkpoints.insert({spell.settled, spell.settled + reach_limit(spell.settled),
+                          spell.settled + known_limit(spell.settled)});
     }
   }
   changes.erase(kForever);
@@ -86,8 +96,19 @@ Timeline::Timeline(const Scenario& scenario, const std::function<size_t(Duration
     add_era(settled_, t, [&](RouterIndex router) { return settled(router, t, t); });
   }
   for (size_t era = 1; era < running_.size(); ++era) find_merges(running_[era - 1], running_[era]);
-  for (const Merge& merge : merges_) checkpoints.insert(merge.t + merge_limit_);
+  for (const Merge& merge : merges_) checkpoints.insert(merge.t + merge_limit(merge.t));
+  for (const SlowSpell& spell : slow_spells_) {
+    if (spell.end < -kLongAgo) checkpoints.insert(spell.end);
+  }
   checkpoints_.assign(checkpoints.begin(), checkpoints.end());
+}
+
+Duration Timeline::slack(When t) const {
+  Duration most{};
+  for (const SlowSpell& spell : slow_spells_) {
+    if (!t || (spell.begin <= *t && *t < spell.end)) most = std::max(most, spell.slack);
+  }
+  return most;
 }
 
 void Timeline::follow_routers(const std::function<size_t(Duration)>& leases_at) {
@@ -97,7 +118,8 @@ void Timeline::follow_routers(const std::function<size_t(Duration)>& leases_at) 
   }
   for (const Step& step : scenario_.steps) {
     const bool begins = step.verb == Verb::start || step.verb == Verb::resume;
-    const Duration allowance = begins ? 5s + slack_ + 250us * static_cast<int64_t>(leases_at(step.t)) : 0s;
+    const Duration allowance =
+        begins ? 5s + slack(step.t) + 250us * static_cast<int64_t>(leases_at(step.t)) : 0s;
     if (step.verb == Verb::kill && step.clean) clean_stops_.push_back(step.t);
     if (step.verb == Verb::start) starts_.push_back(&step);
     for (const RouterIndex index : step.routers) {
@@ -118,7 +140,7 @@ void Timeline::follow_routers(const std::function<size_t(Duration)>& leases_at) 
               std::tie(last.booted, last.earliest, last.latest);
           if (step.t - last.end < kLongPause) {
             spell.caught_up = last.caught_up + (last.caught_up > last.end ? step.t - last.end : 0s);
-            spell.settled = std::max(spell.caught_up, step.t + 1s + slack_);
+            spell.settled = std::max(spell.caught_up, step.t + 1s + slack(step.t));
           }
         }
         spells.push_back(spell);
@@ -308,11 +330,11 @@ bool Timeline::bound(RouterIndex a, RouterIndex b, Duration t) const {
   };
   if (!settled(a, t, t) || !settled(b, t, t)) return false;
   if (a == b) return true;
-  if (std::ranges::any_of(eras_in(settled_, t - reach_limit(), t), apart)) return false;
-  if (together(a, b, t - merge_limit_, t)) return true;
+  if (std::ranges::any_of(eras_in(settled_, t - reach_limit(t), t), apart)) return false;
+  if (together(a, b, t - merge_limit(t), t)) return true;
   // One of them started lately. That is no merge, but it shares the allowance of a merge in its fragment.
   const RouterIndex name = fragment(a, t);
-  return std::ranges::none_of(between(merges_, t - merge_limit_, t, &Merge::t), [&](const Merge& merge) {
+  return std::ranges::none_of(between(merges_, t - merge_limit(t), t, &Merge::t), [&](const Merge& merge) {
     return std::ranges::any_of(merge.sides, [&](const auto& side) {
       return std::ranges::any_of(side, [&](RouterIndex router) { return fragment(router, t) == name; });
     });
@@ -400,10 +422,10 @@ bool Timeline::lengthens(const Fault& fault, RouterIndex a, RouterIndex b) const
 
 Duration Timeline::flood_deadline(RouterIndex a, RouterIndex b, Duration due) const {
   Duration last = kLongAgo;
-  for (const Fault& fault : faults(due - known_limit(), kForever)) {
+  for (const Fault& fault : faults(due - known_limit(due), kForever)) {
     if (fault.t > due) break;
     if (fault.kind != Fault::Kind::down || std::exchange(last, fault.t) == fault.t) continue;
-    if (lengthens(fault, a, b)) due = fault.t + known_limit();
+    if (lengthens(fault, a, b)) due = fault.t + known_limit(fault.t);
   }
   return due;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 
 #include "scenario/truth.hpp"
@@ -49,16 +50,25 @@ struct Spell {
   Duration booted_before = kLongAgo;  // the old daemon's start, after a clean restart
 };
 
+// A time in which slow links lengthen deadlines.
+struct SlowSpell {
+  Duration begin{};
+  Duration end{};
+  Duration slack{};
+};
+
 // The truth of a whole run, for any moment in any order.
 class Timeline {
  public:
   Timeline(const Scenario& scenario, const std::function<size_t(Duration)>& leases_at);
 
-  // What slow links add to every deadline of the run. Zero if it has none.
-  Duration slack() const { return slack_; }
-  Duration reach_limit() const { return kReachLimit + slack_; }
-  Duration known_limit() const { return kKnownLimit + slack_; }
-  Duration serve_limit() const { return kServeLimit + slack_; }
+  // What slow links add to a deadline that begins or ends at `t`. With no time, the most in the whole run.
+  using When = std::optional<Duration>;
+  Duration slack(When t = {}) const;
+  Duration reach_limit(When t = {}) const { return kReachLimit + slack(t); }
+  Duration known_limit(When t = {}) const { return kKnownLimit + slack(t); }
+  Duration serve_limit(When t = {}) const { return kServeLimit + slack(t); }
+  Duration merge_limit(When t = {}) const { return merge_limit_ + slack(t); }
 
   std::span<const Spell> spells(RouterIndex router) const { return routers_[router].spells; }
   // Null if it is not running.
@@ -94,7 +104,6 @@ class Timeline {
   // Those at which bound() can become true, in order.
   std::span<const Duration> checkpoints(Duration after, Duration until) const;
   std::span<const Merge> merges() const { return merges_; }
-  Duration merge_limit() const { return merge_limit_; }
 
   std::span<const Truth::Edge> edges(RouterIndex router) const { return graph_.edges(router); }
   bool usable_throughout(LinkIndex link, Duration from, Duration to) const;
@@ -139,7 +148,7 @@ class Timeline {
 
   const Scenario& scenario_;
   Truth graph_;
-  Duration slack_;
+  std::vector<SlowSpell> slow_spells_;
   Duration merge_limit_;
   std::vector<const Step*> starts_;
   std::vector<Duration> clean_stops_;

@@ -131,6 +131,12 @@ TEST(LeaseKnown, AllowsThreeRoundTripsOverSlowLinks) {
   expect_lease_deadline(25s, R"({"t": 1, "do": "degrade", "links": [[2, 3], [3, 4]], "delay_ms": 20})");
 }
 
+TEST(LeaseKnown, GivesNothingForLinksThatAreSlowAtOtherTimes) {
+  expect_lease_deadline(25s, R"({"t": 1, "do": "degrade", "links": [[2, 3]], "delay_ms": 900}
+{"t": 5, "do": "degrade", "links": [[2, 3]], "delay_ms": 2}
+{"t": 60, "do": "degrade", "links": [[2, 3]], "delay_ms": 900})");
+}
+
 TEST(LeaseKnown, AllowsFiveSeconds) { expect_lease_deadline(25s, ""); }
 
 TEST(LeaseKnown, AllowsTenAfterAMerge) { expect_lease_deadline(50s, split(1, 40, 10)); }
