@@ -72,7 +72,18 @@ MeshSocket::MeshSocket(DatagramSocket& socket, EventLoop& loop, Netlink& netlink
 }
 
 void MeshSocket::read(DatagramSocket& socket) {
-  socket.receive([this](const Datagram& datagram) { on_datagram(datagram); });
+  socket.receive([&](const Datagram& datagram) {
+    if (&socket == &routine_) ++routine_read_;
+    on_datagram(datagram);
+  });
+}
+
+// Linux counts each routine packet as a drop of the urgent socket's, whose filter refuses it. So the rest can
+// be told only while none is waiting.
+uint32_t MeshSocket::count_unread() {
+  const uint32_t unread = urgent_.dropped() - routine_read_;
+  if (routine_.read_until() == kNever && static_cast<int32_t>(unread - unread_) > 0) unread_ = unread;
+  return unread_;
 }
 
 // A socket hears every group that another has joined.

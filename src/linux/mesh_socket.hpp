@@ -20,6 +20,8 @@ class MeshSocket {
   bool send(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency);
   // Within Router::routine_wait(). It goes before the handlers, since an urgent packet may build on these.
   void read_routine() { read(routine_); }
+  // The packets for which a socket had no room.
+  uint32_t count_unread();
 
  private:
   void read(DatagramSocket& socket);
@@ -33,6 +35,8 @@ class MeshSocket {
   Netlink& netlink_;
   NextHops& next_hops_;
   Handler handler_;
+  uint32_t routine_read_ = 0;
+  uint32_t unread_ = 0;
 };
 
 }  // namespace tidemesh::os
