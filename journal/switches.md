@@ -6,7 +6,6 @@ entry of their own design. These have none, and none of them has been measured.
 | Switch | Why it is off |
 |---|---|
 | `metrics_listen` | The port has no login, and a lamppost should listen on nothing that its operator did not ask for. |
-| `isolate_phones` | It ends calls between phones, which the brief's roaming covers. |
 | `log_movements` | The log would hold each phone's walk through the district. |
 | `TIDEMESH_WERROR`, `TIDEMESH_SANITIZE` | They are for developers, and `./test` sets them. |
 

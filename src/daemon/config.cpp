@@ -458,6 +458,8 @@ Config config_in(const ConfigFile& file) {
   if (const auto value = file.find("drain_ms"))
     config.drain = std::chrono::milliseconds(value->number(0, 60'000));
   if (const auto value = file.find("key_file")) config.key_file = value->path();
+  // No default would do: the district has no resolver, and the choice of a public one is the operator's.
+  if (!config.interfaces.access.empty()) file.require("dns", R"(["9.9.9.9"])");
   config.checksum = checksum_of(file, config.settings.keys);
   return config;
 }
@@ -513,6 +515,7 @@ UpdateSettings read_settings_for_update(const std::string& path) {
     pool = "198.18.0.0/30"
     ipv6 = "2001:2::/62"
     management = "2001:2:0:ffff::/64"
+    dns = []
     portal_prefixes = ["198.18.0.1"]
     mesh = ["its-own-mesh"]
     authentication = false)");
@@ -559,7 +562,7 @@ std::vector<std::string> warnings_about(const Config& config) {
   if (has_scheme(config.settings.portal, "http://"))
     warnings.emplace_back("portal: phones ignore an API that is not HTTPS, as RFC 8908 has them do");
   if (config.settings.dns.empty() && config.settings.dns6.empty())
-    warnings.emplace_back("dns is not set, so phones cannot look up names");
+    warnings.emplace_back("dns is empty, so phones cannot look up names");
   if (if_nametoindex(access.c_str()) == 0)
     warnings.push_back(fmt::format("access: there is no interface {}, so no phone is served yet", access));
   return warnings;

@@ -37,9 +37,7 @@ struct Config {
   // Gives a live map of the district. Off because it opens a port with no login, and its surveys take 1%
   // of each link; turn it on at the operator's own router (journal/operator.md).
   std::optional<Endpoint> map_listen;
-  // Keeps phones from reaching each other. Off because calls between phones then fail; turn it on, on every
-  // router, if guests need only the internet. Nothing was measured (journal/switches.md).
-  bool isolate_phones = false;
+  bool isolate_phones = true;
   // Says who had an address at a time. Off because that is personal data, and writes a reckoned 2.7 MB a day
   // or more; turn it on at one router with a real disk if complaints must be answered (journal/operator.md).
   std::optional<std::chrono::days> history;  // none: nothing is recorded, and nothing removed

@@ -109,6 +109,7 @@ double Value::decimal(double least, double most) const {
 }
 
 std::string Value::text() const {
+  if (node_->is_array()) refuse("takes one value in quotes, and not a list");
   if (!node_->is_string()) refuse("must be text, in quotes");
   const std::string_view value = os::trim(node_->as_string()->get());
   if (value.empty()) refuse("must not be empty");

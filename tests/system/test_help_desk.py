@@ -72,7 +72,7 @@ def test_isolated_phones_reach_the_gateway_but_not_each_other(net: Network) -> N
     for address in addresses:
         phone.wait_to_ping(address)
     for router in routers:
-        router.reload(isolate_phones=True)
+        router.reload(isolate_phones=None)  # the default
         router.daemon.wait_for_output("reloaded")
     holds_for("they are apart", lambda: not any(map(phone.pings, addresses)), 0.1)
     assert is_served(phone) and routers[0].ctl("status")["counters"]["guard_isolated"] >= len(addresses)

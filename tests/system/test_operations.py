@@ -66,7 +66,7 @@ def test_check_warns_of_no_resolver_and_a_missing_access_interface(net: Network)
         assert done.returncode == 0
         return done.stderr
 
-    assert "warning: dns is not set" in warnings()
+    assert "warning: dns is empty" in warnings()
     assert warnings(dns=["192.0.2.53"]) == ""
     assert "warning: access: there is no interface br-gust" in warnings(access="br-gust")
     assert warnings(access=None, dns=None) == ""

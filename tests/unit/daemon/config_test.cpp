@@ -42,6 +42,10 @@ TEST_F(ConfigTest, TheSmallestFileHasSafeDefaults) {
   EXPECT_TRUE(config.open_ports.empty());
 }
 
+TEST_F(ConfigTest, ARouterThatServesPhonesMustNameTheirResolvers) {
+  EXPECT_THAT(error_in(kSmallest + "access = 'br0'"), HasSubstr("dns is missing"));
+}
+
 TEST_F(ConfigTest, ReadsEveryKey) {
   const Config config = read(kSmallest + R"(
       ipv6 = "2001:db8::/46"
@@ -102,6 +106,7 @@ TEST_F(ConfigTest, ABadLineIsNamedWithItsCause) {
       {"access = 'mesh0'", "another use"},
       {"access = '../all'", "not an interface name"},
       {"access = ''", "empty"},
+      {"access = ['br0']", "not a list"},
       {"access = \"a\\nb\"", "control characters"},
       {"ipv6 = '2001:db8::/48'", "/46 or wider"},
       {"ipv6 = '10.0.0.0/8'", "not a prefix"},
@@ -207,7 +212,7 @@ TEST_F(ConfigTest, ReadsFilesAsWindowsSavesThem) {
 TEST_F(ConfigTest, SaysWhichChangeNeedsARestart) {
   const Config old = read(kSmallest);
   EXPECT_EQ(needs_restart(old, read(kSmallest + "lease_s = 60\nhostapd = []")), std::nullopt);
-  EXPECT_EQ(needs_restart(old, read(kSmallest + "access = 'br0'")), "access");
+  EXPECT_EQ(needs_restart(old, read(kSmallest + "access = 'br0'\ndns = []")), "access");
 }
 
 TEST_F(ConfigTest, ANewHostNameDoesNotStopAReload) {
