@@ -152,12 +152,8 @@ void check_deauthentication(Inquiry& inquiry, const Sight& sight) {
   const Use* use = inquiry.ledger.use_at(sight.phone, sight.t - 1us);
   const Duration since = sight.t - inquiry.timeline.reach_limit(sight.t);
   if (hold == nullptr || use == nullptr || inquiry.ledger.cloned(sight.phone, sight.t)) return;
-  // An access point that still lists a phone reports nothing of its return, unless it is made to associate
-  // again.
   const Stay& stay = *inquiry.ledger.stay_at(sight.phone, sight.t - 1us);
-  const Duration listens = inquiry.timeline.running_from(stay.router, stay.begin);
-  const bool unheard = stay.unreported && sight.t < first_word(inquiry, sight.phone, stay, listens) + kHeard;
-  if (unheard || silent_loser(inquiry, sight, stay)) return;
+  if (silent_loser(inquiry, sight, stay)) return;
   if (!knows(inquiry, sight.router, *hold, since) || !knows(inquiry, sight.router, *hold, sight.t)) return;
   if (beaten(inquiry, *hold, sight.router, since, sight.t)) return;
   // A phone that is asleep can say where it is only by associating again.

@@ -68,6 +68,18 @@ bool greeting_lost(const Inquiry& inquiry, const Stay& stay, const Spell& spell,
                                     inquiry.timeline.running_from(stay.router, greeted) == spell.booted);
 }
 
+// When the phone first sends anything from `t` on. Most greet the gateway once they are awake, if they came
+// with an address, but Linux waits until it has a packet to send.
+Duration first_word(const Inquiry& inquiry, PhoneIndex phone, const Stay& stay, Duration t) {
+  const Duration awake = inquiry.ledger.awake_from(phone, t);
+  const Use* use = inquiry.ledger.use_at(phone, t);
+  if (use == nullptr) return awake;
+  if (use->begin > stay.begin)
+    return stay.unreported ? std::max(awake, next_packet(inquiry, phone, stay.begin)) : awake;
+  if (inquiry.scenario.phones[phone].make != Make::stock_linux) return awake;
+  return std::max(awake, next_packet(inquiry, phone, stay.begin + kLinuxSilence));
+}
+
 // The phone has sent nothing since its router could hear it. Only its association shows it, and that names an
 // address only to a router that knows its lease. An access point that still listed it reports not even that.
 bool unheard(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {
@@ -100,14 +112,6 @@ bool disputed(const Inquiry& inquiry, const Hold& hold, RouterIndex router, Dura
 }
 
 }  // namespace
-
-Duration first_word(const Inquiry& inquiry, PhoneIndex phone, const Stay& stay, Duration t) {
-  const Duration awake = inquiry.ledger.awake_from(phone, t);
-  if (inquiry.scenario.phones[phone].make != Make::stock_linux ||
-      inquiry.ledger.use_at(phone, t) == nullptr || inquiry.ledger.use_at(phone, t)->begin > stay.begin)
-    return awake;
-  return std::max(awake, next_packet(inquiry, phone, stay.begin + kLinuxSilence));
-}
 
 RouterIndex previous_router(const Ledger& ledger, PhoneIndex phone, const Stay& stay) {
   return &stay == ledger.stays(phone).data() ? kNone : (&stay - 1)->router;

@@ -5,10 +5,6 @@
 // When a phone is owed its packets.
 namespace tidemesh::lab {
 
-// When the phone first sends anything from `t` on. Most greet the gateway once they are awake, but Linux
-// waits until it has a packet to send.
-Duration first_word(const Inquiry& inquiry, PhoneIndex phone, const Stay& stay, Duration t);
-
 // The router that the phone stood at before this stay, or kNone.
 RouterIndex previous_router(const Ledger& ledger, PhoneIndex phone, const Stay& stay);
 

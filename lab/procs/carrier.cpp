@@ -82,6 +82,7 @@ bool Carrier::read_once() {
 void Carrier::plug(RouterIndex router, const Board& board) {
   const Hostapd::Radio radio{
       .stations = [this, router] { return world_.stations(router); },
+      .connected_for = [this, router](Mac phone) { return now() - world_.listed_since(router, phone); },
       .deauthenticate = [this, router](Mac phone) { world_.deauthenticate(now(), router, phone); }};
   const auto& [first, second, third] = board.taps;
   const Plug plug{{first.fd.get(), second.fd.get(), third.fd.get(), board.hostapd.get()},

@@ -12,15 +12,16 @@ namespace {
 constexpr int kMaxErrors = 10;  // in a row, after which hostapd forgets a listener
 constexpr size_t kMacText = 17;
 
-std::string describe(Mac station) { return to_string(station) + "\nflags=[AUTH][ASSOC][AUTHORIZED]\n"; }
-
 // The answer to STA, STA-FIRST or STA-NEXT. An empty one ends the list.
-std::string look_up(std::string_view verb, std::optional<Mac> phone, const std::vector<Mac>& stations) {
+std::string look_up(std::string_view verb, std::optional<Mac> phone, const Hostapd::Radio& radio) {
+  const std::vector<Mac> stations = radio.stations();
   const auto found =
       verb == "STA-FIRST" ? stations.begin() : std::find(stations.begin(), stations.end(), phone);
   if (found == stations.end()) return verb == "STA-FIRST" ? "" : "FAIL\n";
   const auto wanted = verb == "STA-NEXT" ? std::next(found) : found;
-  return wanted == stations.end() ? "" : describe(*wanted);
+  if (wanted == stations.end()) return "";
+  return fmt::format("{}\nflags=[AUTH][ASSOC][AUTHORIZED]\nconnected_time={}\n", to_string(*wanted),
+                     radio.connected_for(*wanted) / 1s);
 }
 
 }  // namespace
@@ -44,8 +45,7 @@ std::string Hostapd::answer(std::string_view request, const std::string& from) {
   // The lab's radios never relay a station's frames.
   if (verb == "GET_CONFIG") return "bssid=02:00:00:00:00:00\n";
   if (request == "SET ap_isolate 1" || verb == "UPDATE_BEACON") return "OK\n";
-  if (verb == "STA" || verb == "STA-FIRST" || verb == "STA-NEXT")
-    return look_up(verb, phone, radio_.stations());
+  if (verb == "STA" || verb == "STA-FIRST" || verb == "STA-NEXT") return look_up(verb, phone, radio_);
   if (verb == "ATTACH" || verb == "DETACH") {
     std::erase_if(attached_, [&](const Client& client) { return client.address == from; });
     if (verb == "ATTACH") attached_.push_back({from});

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/address.hpp"
+#include "base/time.hpp"
 
 namespace tidemesh::lab::procs {
 
@@ -15,6 +16,7 @@ class Hostapd {
  public:
   struct Radio {
     std::function<std::vector<Mac>()> stations;
+    std::function<Duration(Mac)> connected_for;
     std::function<void(Mac)> deauthenticate;
   };
 

@@ -429,7 +429,8 @@ Scenario generate(const GenerateOptions& options) {
                     .length = from_seconds(options.seconds.value_or(workload->seconds)),
                     .seed = options.seed,
                     .channel_kbps = options.channel_kbps,
-                    .nat = options.nat};
+                    .nat = options.nat,
+                    .layer2_updates = true};
   Random random(options.seed);
   if (options.districts && options.shape != Shape::city) throw BadInput("--districts needs --shape city");
   std::vector<LinkSpec> trunks;

@@ -18,8 +18,7 @@ std::vector<Mac> AccessPoint::stations() const {
 
 bool AccessPoint::associate(Phone& phone) {
   associated_.emplace(phone.mac(), &phone);
-  const auto [entry, news] = listed_.try_emplace(phone.mac(), Listing{.since = site_.shard().now()});
-  entry->second.until = kNever;
+  const bool news = listed_.insert_or_assign(phone.mac(), Listing{site_.shard().now(), kNever}).second;
   const bool updates = site_.shard().plan().scenario.layer2_updates;
   // A daemon may read the two in either order.
   const bool update_first = phone.mac().bytes.back() % 2 == 0;

@@ -20,9 +20,18 @@ constexpr size_t kMaxUnsent = 1024;
 constexpr int kMaxStations = 2007;  // 802.11's limit
 constexpr std::string_view kNotIsolating = "refuses ap_isolate=1, so its stations are thrown off";
 
-// The earliest that the station can have associated, since hostapd rounds its seconds down.
+// The suites of IEEE 802.11-2020, table 9-151, and its amendments, that have fast transitions.
+bool names_802_11r(std::string_view line) {
+  return std::ranges::any_of(std::array{3, 4, 9, 13, 16, 17, 19, 22, 25}, [&](int suite) {
+    return line == fmt::format("AKMSuiteSelector=00-0f-ac-{}", suite);
+  });
+}
+
+// The earliest that the station can have associated, since hostapd rounds its seconds down. It does not begin
+// them again for a station that returns by 802.11r.
 Time associated(Time arrived, const std::vector<std::string_view>& lines) {
   constexpr std::string_view kKey = "connected_time=";
+  if (std::ranges::any_of(lines, names_802_11r)) return Time::min();
   for (const std::string_view line : lines) {
     uint32_t seconds = 0;
     if (line.starts_with(kKey) &&

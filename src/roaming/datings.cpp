@@ -1,26 +1,51 @@
 #include "roaming/datings.hpp"
 
 namespace tidemesh::roaming {
+namespace {
 
-bool Datings::is_undated(const Outbid& by) const {
-  const table::Location known = table_.location(by.address);
-  // Word that a location has lost can come before the winner itself.
-  return (known.anchor == kSelf ? by.phone : known.phone) != table::kFirmHolder && !by.dates(known);
+using Finding = Dating::Finding;
+
+constexpr Duration kLongestGap = 3200ms;
+
+auto subject_of(const Station& station, const Located& located) {
+  return std::tuple(located.router, located.version, station.where.last_seen_by());
 }
 
-bool Datings::awaited(const Station& station) const {
-  return std::ranges::any_of(station.outbid, [&](const auto& each) { return is_undated(each.second); });
+}  // namespace
+
+void Datings::apply(const Station& station, Located& located) {
+  const Dating& dating = station.dating;
+  if (dating.subject != subject_of(station, located)) return;
+  located.latest = std::min(located.latest, dating.latest);
+  if (dating.finding == Finding::later) located.earliest = kNever;
 }
 
-Time Datings::ask(Station& station) {
-  if (!awaited(station)) return kNever;
-  if (context_.now < station.ask_date_at) return station.ask_date_at;
-  for (const auto& [address, by] : station.outbid) {
-    const table::Location winner = table_.location(address);
-    if (is_undated(by) && winner.anchor != kSelf && mesh_.next_hop(winner.anchor))
-      mesh_.send_routed(winner.anchor, encode(WhenSeen{address, station.phone, winner.version}));
+bool Datings::is_tie(const Station& station, const Located& located) {
+  return station.dating.subject == subject_of(station, located) && station.dating.finding == Finding::silent;
+}
+
+// A router that does not answer at once may be overloaded, so it is asked less and less often.
+Time Datings::ask(Station& station, const Located& located) {
+  Dating& dating = station.dating;
+  if (dating.subject != subject_of(station, located)) dating = {subject_of(station, located), ++questions_};
+  if (dating.asked + dating.gap <= context_.now) {
+    dating.asked = context_.now;
+    dating.gap = std::clamp(2 * dating.gap, kFresh, kLongestGap);
+    context_.count("sightings_compared");
+    mesh_.send_routed(located.router,
+                      encode(WhenSeen{station.phone, dating.number, age_of(station.where.last_seen_by())}));
   }
-  return station.ask_date_at = context_.now + kFresh;
+  return dating.asked + dating.gap;
+}
+
+// The wire would round it up.
+std::optional<Duration> Datings::age_of(Time sighting) const {
+  if (sighting == Time::min()) return std::nullopt;
+  return std::chrono::floor<std::chrono::milliseconds>(context_.now - sighting);
+}
+
+Time Datings::latest(const WhenSeen& theirs) const {
+  return theirs.ago ? context_.arrived - *theirs.ago : Time::min();
 }
 
 void Datings::on_left_for(Station& station, Anchor router) {
@@ -43,23 +68,35 @@ void Datings::on_message(RouterId /*from*/, const LeftClaims& left) {
     found->second.use.on_left_behind(left.claims);
 }
 
+// A phone that is here and awake answers, and that later sighting settles the next question.
+bool Datings::stays_silent(Station& station) {
+  if (station.probe_until < std::max(station.where.heard, context_.now - kMerge))
+    probes_.begin(station, kAnswerWait);
+  return context_.now >= probes_.unanswered_at(station, station.probe_until);
+}
+
 void Datings::on_message(RouterId from, const WhenSeen& question) {
-  LastSeen answer{question};
+  LastSeen answer{{question.phone, question.number}};
   if (const auto found = stations_.find(question.phone); found != stations_.end()) {
-    const Time seen = found->second.where.last_seen();
-    // A list that gives no times may show a phone that has only just come.
-    answer.seen = seen == Time::min() ? question.version : table_.clock().ago(context_.now - seen);
+    Station& station = found->second;
+    answer.ago = age_of(station.where.last_seen_by());
+    if (station.where.last_seen() > latest(question)) {
+      answer.finding = Finding::later;
+    } else if (stays_silent(station)) {
+      answer.finding = Finding::silent;
+    }
   }
   mesh_.send_routed(from, encode(answer));
 }
 
 void Datings::on_message(RouterId from, const LastSeen& answer) {
   const auto found = stations_.find(answer.phone);
-  if (found == stations_.end() || !found->second.outbid.contains(answer.address)) return;
-  const table::Location winner = table_.location(answer.address);
-  if (winner.version != answer.version || mesh_.find(from) != winner.anchor) return;
-  found->second.outbid.at(answer.address).dating = {winner.version, winner.anchor,
-                                                    std::min(answer.seen, winner.version)};
+  if (found == stations_.end()) return;
+  Dating& dating = found->second.dating;
+  if (dating.number != answer.number || mesh_.find(from) != std::get<0>(dating.subject)) return;
+  dating.latest = std::min(dating.latest, latest(answer));
+  dating.finding = answer.finding;
+  if (context_.now < dating.asked + kFresh) dating.gap = kFresh;
   on_dated_(found->second);
 }
 

@@ -1,23 +1,23 @@
 #pragma once
 
 #include "mesh/mesh.hpp"
-#include "roaming/station.hpp"
+#include "roaming/probes.hpp"
 
 namespace tidemesh::roaming {
 
-// To the router of a location that has taken a silent phone's route.
+// To the router of a location that has the route of a phone which may be at the sender.
 struct WhenSeen {
   static constexpr Topic kTopic = Topic::when_seen;
-  Ipv4 address;
   Mac phone;
-  table::Stamp version = 0;
-  auto fields() { return std::tie(address, phone, version); }
+  uint32_t number = 0;
+  std::optional<Duration> ago;  // the sender's last sighting is at least this old, if it has had one
+  auto fields() { return std::tie(phone, number, ago); }
 };
 
 struct LastSeen : WhenSeen {
   static constexpr Topic kTopic = Topic::last_seen;
-  table::Stamp seen = 0;  // 0 if the sender has forgotten the phone
-  auto fields() { return std::tie(address, phone, version, seen); }
+  Dating::Finding finding = Dating::Finding::unsure;
+  auto fields() { return std::tie(phone, number, ago, finding); }
 };
 
 // From a phone's old router to its new one, which then need not throw it off to learn that it does not use
@@ -32,20 +32,27 @@ struct LeftClaims {
 
 // Routers tell each other what they have seen of a phone that may be silent.
 //
-// A location's version is the time when its phone was seen, unless it had to outbid a rival's. Only one that
-// names its phone can have done that, so its router is asked for the true time.
+// Versions are too coarse to order close sightings, and one that had to outbid a rival's is too late. So each
+// router tells the other how old its own sighting is. Any delay makes that seem more recent than it was, so
+// a router whose own is later still is right, and lateness can only leave both unsure.
 class Datings {
  public:
   using Message = std::variant<WhenSeen, LastSeen, LeftClaims>;
 
-  Datings(Context& context, const table::Table& table, mesh::Mesh& mesh, std::map<Mac, Station>& stations,
+  Datings(Context& context, mesh::Mesh& mesh, Probes& probes, std::map<Mac, Station>& stations,
           std::function<void(Station&)> on_dated)
-      : context_(context), table_(table), mesh_(mesh), stations_(stations), on_dated_(std::move(on_dated)) {}
+      : context_(context),
+        mesh_(mesh),
+        probes_(probes),
+        stations_(stations),
+        on_dated_(std::move(on_dated)) {}
 
-  // Whether some location that has taken a route from the station has yet to be dated.
-  bool awaited(const Station& station) const;
-  // Says when it should be called again.
-  Time ask(Station& station);
+  // Narrows its times by what its router has answered.
+  static void apply(const Station& station, Located& located);
+  // Its router has answered that it can tell no more, and neither can its probes.
+  static bool is_tie(const Station& station, const Located& located);
+  // The location's router must be in reach. Says when it should be called again.
+  Time ask(Station& station, const Located& located);
   void on_left_for(Station& station, Anchor router);
 
   void on_message(RouterId from, const LeftClaims& left);
@@ -53,14 +60,17 @@ class Datings {
   void on_message(RouterId from, const LastSeen& answer);
 
  private:
-  bool is_undated(const Outbid& by) const;
+  std::optional<Duration> age_of(Time sighting) const;
+  Time latest(const WhenSeen& theirs) const;
+  bool stays_silent(Station& station);
   void repeat(Station& station, Anchor router, const Buffer& message, Time until);
 
   Context& context_;
-  const table::Table& table_;
   mesh::Mesh& mesh_;
+  Probes& probes_;
   std::map<Mac, Station>& stations_;
   std::function<void(Station&)> on_dated_;
+  uint32_t questions_ = 0;
 };
 
 }  // namespace tidemesh::roaming

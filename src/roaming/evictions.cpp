@@ -3,20 +3,17 @@
 #include <utility>
 
 #include "roaming/silence.hpp"
+#include "roaming/whereabouts.hpp"
 
 namespace tidemesh::roaming {
 namespace {
 
 // A phone whose request is not answered repeats it, or goes on to DISCOVER, within this time.
 constexpr Duration kLongestSilence = 9s;
-// RFC 2131, section 4.1: 4 s, give or take one.
-constexpr Duration kFirstRepeat = 5s;
 // A phone that was thrown off is back within this time.
 constexpr Duration kTimeToReturn = 3s;
 constexpr Duration kLongestGap = 24s;
 constexpr uint8_t kMostWaived = 3;
-constexpr Duration kFirstRecallGap = 1s;
-constexpr Duration kLongestRecallGap = 256s;
 
 }  // namespace
 
@@ -50,21 +47,13 @@ void Evictions::on_back_with_lease() {
 }
 
 void Evictions::recall() {
-  if (context_.now > recall_due() + recall_gap_ + kLongestSilence) recall_gap_ = {};
-  recalled_ = context_.now;
   recalling_ = true;
-  context_.count("stations_cleared");
+  context_.count("stations_recalled");
   context_.host.deauthenticate(phone_);
 }
 
 void Evictions::on_here() {
   if (std::exchange(recalling_, false)) context_.host.spare(phone_);
-}
-
-void Evictions::on_associated(Time arrived) {
-  associated_ = arrived;
-  const bool back = arrived < recalled_ + kTimeToReturn;
-  recall_gap_ = back ? std::clamp(2 * recall_gap_, kFirstRecallGap, kLongestRecallGap) : Duration{};
 }
 
 }  // namespace tidemesh::roaming

@@ -26,13 +26,11 @@ class Evictions {
   // meanwhile, which is believed a few times.
   void on_back_with_lease();
 
-  // To learn whether it is here. Only the times that it came back lengthen the gap, which so grows for two
-  // sleeping clones, and not for a phone that keeps leaving.
-  Time recall_due() const { return recalled_ + recall_gap_; }
+  // To learn whether it is here, when no router can tell.
   void recall();
   // It has shown that it is here, which answers a recall that has not yet gone out.
   void on_here();
-  void on_associated(Time arrived);
+  void on_associated(Time arrived) { associated_ = arrived; }
 
  private:
   Context& context_;
@@ -44,8 +42,6 @@ class Evictions {
   Time associated_ = Time::min();
   uint8_t gaps_waived_ = 0;
   bool recalling_ = false;
-  Time recalled_ = Time::min();
-  Duration recall_gap_{};
 };
 
 }  // namespace tidemesh::roaming

@@ -17,11 +17,10 @@ constexpr size_t kMaxStations = 8192;
 constexpr Duration kClockSkew = 750ms;
 // A clock lags by the quickest delivery that it has had, so the stalls that swell a timeout do not add to it.
 constexpr Duration kLongestClockLag = 1s;
-// A phone's time to answer after a plain roam. Its entry should be cleared before it can come back.
-constexpr Duration kShortWait = 300ms;
-// The same for one that was here a moment before. If it is straight back, WPA3 keeps it waiting for a second,
-// unseen, and clearing its entry then would throw it off.
+// A phone's time to answer, unless it has only just come.
 constexpr Duration kLongWait = 2s;
+// An access point's list gives the time of an association in whole seconds.
+constexpr Duration kListError = 1s;
 // Routers keep a location that has no lease for at least four times as long.
 constexpr Duration kRepeatUnclaimed = 30s;
 // A renewal repeats a location that is older than this, for routers that freed it when the lease seemed over.
@@ -41,7 +40,7 @@ Presence::Presence(Context& context, table::Table& table, const table::Readiness
       entitlement_(context, table, readiness, probes_, helpers_.on_barred),
       prefixes_(context, readiness, helpers_.server),
       clones_(context, mesh, helpers_.server, [this](Mac phone) { return may_be_here(phone); }),
-      datings_(context, table, mesh, stations_, [this](Station& station) { on_dated(station); }),
+      datings_(context, mesh, probes_, stations_, [this](Station& station) { review(station); }),
       roll_call_(context, mesh, helpers_.routes, probes_, [this](Station& station, Ipv4 address) {
         withdraw(address);
         probe(station, kAnswerWait);
@@ -107,13 +106,15 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
                            Time arrived) {
   Station& station = this->station(phone);
   Whereabouts& where = station.where;
+  if (context_.now > arrived + kShortWait) last_late_ = context_.now;
   // An access point reports nothing when a station that it lists comes back.
   if (!where.may_be_here() && where.heard < arrived - kFresh) station.use.begin_visit(where.heard);
+  if (arrived >= where.heard) where.asking = medium == Medium::dhcp && !address;
   where.heard = std::max(where.heard, arrived);
   if (medium == Medium::ipv4 && station.use.unconfigured()) station.evictions.forget_request(kNever);
   station.use.on_frame(address, medium);
   if (medium == Medium::dhcp && !address) station.evictions.on_asking();
-  station.asked_until = kNever;
+  station.doubted_since = kNever;
   // An old frame draws a probe only if the review finds a route in doubt. A router that is behind would read
   // each answer late too, and ask for ever.
   if (arrived < std::max(context_.now - kFresh, where.displaced)) {
@@ -157,7 +158,7 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
     for (const Ipv4 routed : station.routed) helpers_.exits.on_disconnected(routed);
     return probe(station, 3 * kAnswerWait);
   }
-  if (!was_listed) station.evictions.on_associated(arrived);
+  if (!was_listed || !where.may_be_here()) station.evictions.on_associated(arrived);
   station.use.on_connected();
   // It cannot answer from its prefix while it checks that address for duplicates.
   station.unleased_since = kNever;
@@ -176,9 +177,11 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
 void Presence::on_listed(Station& station, Time associated) {
   Whereabouts& where = station.where;
   const bool was_listed = std::exchange(where.listed, true);
+  if (was_listed && associated <= where.last_seen()) return;
   where.associated = std::max(where.associated, associated);
-  const bool released = where.state == State::disconnected && associated < where.heard;
-  if (was_listed && (where.may_be_here() || released)) return;
+  where.listed_by =
+      associated == Time::min() ? context_.now : std::min(associated + kListError, context_.now);
+  if (was_listed && where.may_be_here()) return;
   where.state = State::in_doubt;
   probe(station, 0s);
 }
@@ -248,10 +251,12 @@ void Presence::probe(Station& station, Duration how_long) {
 void Presence::review_by(Station& station, Time due) {
   if (station.review.due() <= due) return;
   station.review.set(context_.timers, due, [this, &station, due] {
-    if (station.asked_until != kNever) probes_.make_up_for(station, context_.now - due);
+    if (context_.now > due + kShortWait) last_late_ = context_.now;
+    if (station.doubted_since != kNever) probes_.make_up_for(station, context_.now - due);
     const Whereabouts& where = station.where;
-    // A merge may yet bring the lease of a phone that is asleep.
-    const Duration memory = where.may_be_here() && where.listed ? context_.settings.lease : kMerge;
+    // A merge may yet bring the lease of a phone that is asleep, and the next list would bring one that has
+    // left.
+    const Duration memory = where.listed ? context_.settings.lease : kMerge;
     const Time latest = std::max({where.heard, where.displaced, station.probe_until});
     review(station);
     if (readiness_.caught_up() && station.routed.empty() && latest < context_.now - std::max(memory, kMerge))
@@ -275,19 +280,20 @@ void Presence::review(Station& station) {
   std::erase_if(station.outbid, [&](const auto& entry) {
     return std::ranges::count(entitled, entry.first) == 0 && entry.first != station.use.shown();
   });
-  bool in_doubt = false;
+  std::optional<std::pair<Verdict, Ipv4>> doubt;
   for (const Ipv4 address : entitled) {
     if (!station.where.may_be_here() || station.use.unconfigured()) break;
     if (!station.has_route(address)) {
-      in_doubt = seek(station, address) == Verdict::ask || in_doubt;
+      const Verdict verdict = seek(station, address);
+      if (verdict >= Verdict::yield && (!doubt || verdict > doubt->first)) doubt = {verdict, address};
     } else if (needs_repeating(station, address)) {
       announce(station, address);
     }
   }
-  if (in_doubt) {
-    ask(station);
+  if (doubt) {
+    ask(station, doubt->first, locate(station, doubt->second));
   } else {
-    station.asked_until = kNever;
+    station.doubted_since = kNever;
   }
   if (station.where.unseen() && !station.routed.empty() && station.probe_until < context_.now - kLongWait)
     probes_.begin_in_turn(station);
@@ -357,14 +363,28 @@ Located Presence::locate(const Station& station, Ipv4 address) const {
   const bool own = names(best.phone, station.phone, address);
   if (!own && station.use.standing(address).wins()) return {.kind = Kind::loser, .left = since};
   if (own && best.last_run) return {.kind = Kind::here, .left = since};
+  Located located{.kind = Kind::elsewhere, .version = best.version};
+  const Location known = table_.location(address);
+  located.router = known.version == best.version && known.anchor != kSelf
+                       ? known.anchor
+                       : mesh_.find(best.router).value_or(kSelf);
   // Each hop of the way puts that router's clock further behind.
-  const Anchor anchor = table_.location(address).anchor;
-  const Duration trip = mesh_.next_hop(anchor) ? mesh_.timeout(anchor, 0) : 0s;
+  const Duration trip = in_reach(located) ? mesh_.timeout(located.router, 0) : 0s;
+  const table::Clock& clock = table_.clock();
   const Duration error = kClockSkew + std::min(trip, kLongestClockLag);
-  const bool dated = lost != station.outbid.end() && lost->second.dates(table_.location(address)) &&
-                     lost->second.dating.version == best.version;
-  return {.kind = Kind::elsewhere,
-          .latest = table_.clock().time_of(dated ? lost->second.dating.seen : best.version) + error};
+  located.latest = clock.time_of(best.version) + error;
+  // A version is later than its sighting if it had to outbid a rival's, or if the sighting was half a lease
+  // ago or before the clock began.
+  const Time earliest = clock.time_of(best.version) - error;
+  if (best.phone == table::kFirmHolder && earliest > context_.now - context_.settings.lease / 2 &&
+      station.where.last_seen_by() > clock.time_of(1))
+    located.earliest = earliest;
+  Datings::apply(station, located);
+  return located;
+}
+
+bool Presence::in_reach(const Located& located) const {
+  return located.router != kSelf && mesh_.next_hop(located.router);
 }
 
 Verdict Presence::seek(Station& station, Ipv4 address) {
@@ -408,46 +428,31 @@ Verdict Presence::seek(Station& station, Ipv4 address) {
   return Verdict::take;
 }
 
-// Only a phone that arrived about when it lost its route may be asleep here, and waiting to be asked.
-Duration Presence::time_to_answer(const Station& station) const {
-  const auto before_the_roam = [&](Time seen) {
-    return std::ranges::any_of(station.outbid, [&](const auto& entry) {
-      return seen < table_.clock().time_of(entry.second.version) - kClockSkew;
-    });
-  };
-  const Whereabouts& where = station.where;
-  if (before_the_roam(where.last_seen()) && !datings_.awaited(station)) return kShortWait;
-  return before_the_roam(std::max(where.arrived, where.associated)) ? kLongWait : kAnswerWait;
-}
-
-// A phone that is here and asleep ignores probes, but associates again if it is thrown off. One that has gone
-// loses nothing, and its access point stops listing it, and so will report its return.
-void Presence::ask(Station& station) {
+// A phone that is here and asleep ignores probes, but associates again if it is thrown off. That is the last
+// resort, for when the location's router cannot tell either, or is gone. Overload looks like both, so a
+// router that has been late leaves the question for a later review.
+void Presence::ask(Station& station, Verdict verdict, const Located& located) {
   Whereabouts& where = station.where;
-  if (station.asked_until == kNever) {
-    station.asked_until = context_.now + time_to_answer(station);
-    probes_.keep_up(station, station.asked_until - kShortWait);
-  }
-  const Time silent = silent_at(context_, std::max(station.asked_until, station.probed_late + kShortWait));
-  if (context_.now < silent) return review_by(station, std::min(silent, datings_.ask(station)));
-  if (where.listed) {
-    if (const Time due = station.evictions.recall_due(); context_.now < due) {
-      probes_.begin(station, due - context_.now);
-      return review_by(station, station.asked_until = due);
-    }
+  const Time since = std::min(station.doubted_since, context_.now);
+  const bool plain = verdict == Verdict::yield &&
+                     where.last_seen_by() < table_.clock().time_of(located.version) - kClockSkew;
+  const bool just_come = std::max(where.arrived, where.associated) > since - kLongWait;
+  const Time until = since + (plain ? kShortWait : just_come ? kAnswerWait : kLongWait);
+  if (std::exchange(station.doubted_since, since) == kNever) probes_.keep_up(station, until);
+  const bool unsure = verdict == Verdict::ask;
+  if (unsure && in_reach(located) && !Datings::is_tie(station, located))
+    return review_by(station, datings_.ask(station, located));
+  const Time silent = unsure ? probes_.unanswered_at(station, until) : until;
+  if (context_.now < silent) return review_by(station, std::min(silent, context_.now + kShortWait));
+  Probes::end(station);
+  station.doubted_since = kNever;
+  if (unsure && where.listed) {
+    station.dating = {};
+    if (last_late_ > context_.now - kMerge) return;
     station.evictions.recall();
-    Probes::end(station);
   }
-  station.asked_until = kNever;
   where.state = station.routed.empty() ? State::elsewhere : State::disconnected;
   if (!station.routed.empty()) probe(station, 3 * kAnswerWait);
-}
-
-void Presence::on_dated(Station& station) {
-  station.ask_date_at = Time::min();
-  if (station.asked_until != kNever && time_to_answer(station) == kShortWait)
-    station.asked_until = std::max(context_.now, station.where.displaced + kShortWait);
-  review(station);
 }
 
 exits::Arrival Presence::arrival_of(const Station& station, Ipv4 address) const {
@@ -513,7 +518,7 @@ void Presence::displace(const Outbid& by) {
   station.where.displaced = context_.now;
   datings_.on_left_for(station, table_.location(by.address).anchor);
   if (station.where.may_be_here()) station.where.state = State::in_doubt;
-  probe(station, kAnswerWait);
+  probe(station, kShortWait);
 }
 
 void Presence::on_displaced(const Outbid& by) {
@@ -543,6 +548,7 @@ void Presence::on_served_before(Mac phone, Ipv4 address, bool in_use) {
   if (!context_.settings.pool.leasable(address)) return;
   Station& station = this->station(phone);
   station.where.inherited = true;
+  if (!station.where.listed) station.where.listed_by = context_.started;
   if (station.where.state == State::elsewhere) station.where.state = State::in_doubt;
   if (!station.use.shown() && (in_use || station.use.standing(address).unclaimed())) station.use.set(address);
 }
@@ -571,7 +577,7 @@ void Presence::on_caught_up() {
     // The table that it asked of may have been empty.
     if (!table_.claims().of(phone).empty()) station.newcomer = false;
     review(station);
-    if (station.routed.empty() && station.asked_until == kNever) probes_.begin_in_turn(station);
+    if (station.routed.empty() && station.doubted_since == kNever) probes_.begin_in_turn(station);
   }
 }
 

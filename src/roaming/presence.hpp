@@ -83,9 +83,8 @@ class Presence {
   Located locate(const Station& station, Ipv4 address) const;
   bool needs_repeating(const Station& station, Ipv4 address) const;
   Verdict seek(Station& station, Ipv4 address);
-  Duration time_to_answer(const Station& station) const;
-  void ask(Station& station);
-  void on_dated(Station& station);
+  bool in_reach(const Located& located) const;
+  void ask(Station& station, Verdict verdict, const Located& located);
   exits::Arrival arrival_of(const Station& station, Ipv4 address) const;
   void announce(Station& station, Ipv4 address);
   void withdraw(Ipv4 address);
@@ -103,6 +102,7 @@ class Presence {
   Clones clones_;
   Datings datings_;
   RollCall roll_call_;
+  Time last_late_ = Time::min();     // with a timer or a frame
   std::map<Mac, Station> stations_;  // at most kMaxStations
   std::map<Ipv4, Station*> guests_;  // by each address that is routed to them
 };

@@ -1,5 +1,7 @@
 #include "roaming/probes.hpp"
 
+#include "roaming/silence.hpp"
+
 namespace tidemesh::roaming {
 
 void Probes::begin(Station& station, Duration how_long, Duration delay) {
@@ -33,6 +35,12 @@ void Probes::repeat_after(Station& station, Duration delay, Duration interval) {
     station.longest_stall = std::max(station.longest_stall, context_.now - due);
     repeat(station, interval);
   });
+}
+
+Time Probes::unanswered_at(const Station& station, Time deadline) const {
+  const Whereabouts& where = station.where;
+  const Time repeated = where.asking ? where.heard + kFirstRepeat : Time::min();
+  return silent_at(context_, std::max({deadline, station.probed_late + kShortWait, repeated}));
 }
 
 void Probes::end(Station& station) {

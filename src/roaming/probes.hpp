@@ -17,6 +17,9 @@ class Probes {
   void keep_up(Station& station, Time until);
   // The router has stood still for so long, and a full socket may have dropped the answer.
   void make_up_for(Station& station, Duration stall);
+  // When a phone that has until `deadline` may be said to have ignored them. That is later if this router has
+  // been late, or if the phone is waiting for a lease, since it answers no probe until it has asked again.
+  Time unanswered_at(const Station& station, Time deadline) const;
   static void end(Station& station);
   void once(const Station& station, Ipv4 address) { server_.ask(station.phone, address); }
 

@@ -9,6 +9,22 @@
 
 namespace tidemesh::roaming {
 
+// What the router of one location has said of its own last sighting of a phone.
+struct Dating {
+  enum class Finding : uint8_t {
+    unsure,
+    later,   // than the asker's
+    silent,  // it is unsure, and the phone ignores its probes too
+  };
+
+  std::tuple<Anchor, table::Stamp, Time> subject;  // the location, and the sighting here
+  uint32_t number = 0;
+  Time latest = kNever;  // that its sighting can have been
+  Finding finding = Finding::unsure;
+  Time asked = Time::min();
+  Duration gap{};  // until the next question
+};
+
 // A phone that this router has heard of lately.
 struct Station {
   Station(Context& context, const table::Table& table, Mac mac)
@@ -32,14 +48,14 @@ struct Station {
   std::map<Ipv4, Outbid> outbid;           // addresses that it may use, and whose routes it lost
   TokenBucket take_backs{1s / kFresh, 2};  // of routes, with no arrival
   Time last_shared = Time::min();          // when another phone on credit last took its route
-  Time asked_until = kNever;               // its time to answer for a route that it lacks
+  Time doubted_since = kNever;             // it lacks a route, and has not answered
   Anchor came_from = kSelf;                // by the table, when it last arrived
   bool newcomer = false;                   // it has asked for any address, and had none
   std::optional<Ipv4> preserved;           // the routed address that the next daemon will know to be in use
   Timer review;
 
   // Datings'.
-  Time ask_date_at = Time::min();
+  Dating dating;
   Timer retell;
 
   // Entitlement's.

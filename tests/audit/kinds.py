@@ -12,7 +12,6 @@ from .record import Advert, Spell
 
 AWAKE_S = 1  # after it associates or hears from DHCP
 TWIN_S = 30
-LAYER_2_UPDATE = bytes.fromhex("0006 0001af 810102")  # which an access point sends in a phone's name
 
 
 class Sleeper(Phone):
@@ -49,10 +48,6 @@ class Decliner(Phone):
 
 class Surfer(Phone):
     """Has flows through the NAT. It gives the signs of an arrival by which a stopped router knows one."""
-
-    def _associate(self, router: int) -> None:
-        super()._associate(router)
-        self.send(b"\xff" * 6 + frames.mac_of(self.number) + LAYER_2_UPDATE)
 
     def _bind(self, saw: str, address: str, lease_s: int) -> None:
         reconnected = not self.bound
@@ -155,10 +150,10 @@ class Cloned(Phone):
         twins, index = self.air.record.twins, len(self.air.record.twins)
         twins.append(Spell(self.air.loop.now(), math.inf, self.number, router))
         self._twin = router
-        self.air.radios[router].set_listed(self.number, True)
+        self.air.radios[router].associate(self.number)
         chatter()
         self.air.loop.after(TWIN_S, leave)
-        self.air.loop.after(TWIN_S + 3, lambda: self.air.radios[router].set_listed(self.number, False))
+        self.air.loop.after(TWIN_S + 3, lambda: self.air.radios[router].unlist(self.number))
 
     def receive(self, frame: bytes, router: int) -> None:
         super().receive(frame, router)

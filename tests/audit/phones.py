@@ -13,7 +13,7 @@ from rig.packets import ARP
 from . import frames
 from .loop import EventLoop
 from .radio import Radio
-from .record import Arp, Record, Sight, Spell
+from .record import Arp, Record, Sight
 
 RETRY_S = 1.0
 REBOOT_S = 5  # Android then gives up an unanswered INIT-REBOOT, and sends DISCOVER.
@@ -82,9 +82,8 @@ class Phone:
         self._note("left")
         self.router = -1
         self._moves += 1
-        now, late = self.air.loop.now(), self.air.random.choice([0.01, 3, 30])
-        self.air.record.stale.append(Spell(now, now + late, self.number, old))
-        self.air.loop.after(late, lambda: self.air.radios[old].set_listed(self.number, self.router == old))
+        self.air.loop.after(self.air.random.choice([0.01, 3, 30]),
+                            lambda: None if self.router == old else self.air.radios[old].unlist(self.number))
 
     def _associate(self, router: int) -> None:
         # A real hostapd would have obeyed what was sent before the phone came.
@@ -92,7 +91,7 @@ class Phone:
         self.router, self.arrived = router, self.air.loop.now()
         self._moves += 1
         self._note("associated")
-        self.air.radios[router].set_listed(self.number, True)
+        self.air.radios[router].associate(self.number)
 
     def roam(self, router: int) -> None:
         def arrive() -> None:

@@ -11,6 +11,8 @@ from rig.packets import octets
 from .device import Device
 from .frames import mac_of, phone_of
 
+LAYER_2_UPDATE = bytes.fromhex("0006 0001af 810102")
+
 
 class Radio(Device):
     def __init__(self, router: Router) -> None:
@@ -27,12 +29,16 @@ class Radio(Device):
         with contextlib.suppress(OSError):  # as with hostapd, a dead or slow listener loses it
             self.control.sendto(text.encode(), to)
 
-    def set_listed(self, phone: int, listed: bool) -> None:
-        """As in hostapd, a phone that returns while it is still listed makes no event."""
-        if listed != (phone in self._listed):
-            if not self._listed.pop(phone, None):
-                self._listed[phone] = time.monotonic()
-            self._say(f"<3>AP-STA-{'' if listed else 'DIS'}CONNECTED {mac_of(phone).hex(':')}", self._listener)
+    def associate(self, phone: int) -> None:
+        """hostapd says nothing of a phone that it still lists, but the radio sends a layer 2 update."""
+        if phone not in self._listed:
+            self._say(f"<3>AP-STA-CONNECTED {mac_of(phone).hex(':')}", self._listener)
+        self._listed[phone] = time.monotonic()
+        self.send(b"\xff" * 6 + mac_of(phone) + LAYER_2_UPDATE)
+
+    def unlist(self, phone: int) -> None:
+        if self._listed.pop(phone, None):
+            self._say(f"<3>AP-STA-DISCONNECTED {mac_of(phone).hex(':')}", self._listener)
 
     def _entry(self, phone: int) -> str:
         seconds = int(time.monotonic() - self._listed[phone])
@@ -57,4 +63,4 @@ class Radio(Device):
             self._listener = asker
         elif command == "DEAUTHENTICATE":
             self.deauthenticate(phone)
-            self.set_listed(phone, False)
+            self.unlist(phone)

@@ -246,7 +246,6 @@ class Record:
     arps: list[Arp] = field(default_factory=list)
     terms: list[Terms] = field(default_factory=list)  # each only once
     twins: list[Spell] = field(default_factory=list)  # on a second phone
-    stale: list[Spell] = field(default_factory=list)  # in its list of stations
     calls: list[Call] = field(default_factory=list)
     jams: list[tuple[float, float]] = field(default_factory=list)  # from and until when links were full
     crawls: list[tuple[float, float]] = field(default_factory=list)  # likewise, when routers were slowed
@@ -272,7 +271,7 @@ class Record:
         saved = json.loads(path.read_text())
         for key, kind in [("sights", Sight), ("faults", Fault), ("probes", Probe), ("loops", Loop),
                           ("adverts", Advert), ("arps", Arp), ("terms", Terms), ("twins", Spell),
-                          ("stale", Spell), ("calls", Call), ("logs", Logged), ("relaunches", Relaunch),
+                          ("calls", Call), ("logs", Logged), ("relaunches", Relaunch),
                           ("orders", Order), ("listings", Listing), ("inspections", Inspection),
                           ("turns", Relaunch)]:
             saved[key] = [kind(*row) for row in saved.get(key, [])]

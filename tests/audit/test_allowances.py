@@ -220,21 +220,26 @@ def test_only_a_firm_rival_may_keep_a_firm_lease_from_its_packets(rival_s: int, 
     assert fails("roam_reached.probe", record) == (rival_s == TENTATIVE and lost > 52)
 
 
-@pytest.mark.parametrize("thrown_off", [61.1, 61.2])
-def test_a_phone_may_be_cleared_from_a_list_just_as_it_returns(thrown_off: float) -> None:
+@pytest.mark.parametrize("after_s", [0.01, 0.1, 0.7])
+def test_no_phone_may_be_thrown_off_as_it_returns(after_s: float) -> None:
     record = correct()
     seen(Sight(60, 0, "left", 1), Sight(60.1, 0, "associated", 2), Sight(60.9, 0, "left", 2),
-         Sight(61, 0, "associated", 1), Sight(thrown_off, 0, "deauth", 1, A))(record)
-    assert fails("address_kept.not_refused", record) == (thrown_off == 61.2)
+         Sight(61, 0, "associated", 1), Sight(61 + after_s, 0, "deauth", 1, A))(record)
+    assert fails("address_kept.not_refused", record)
 
 
-@pytest.mark.parametrize("listed_s, asked, excused", [(30, 61.9, True), (30, 61.1, False), (0.01, 61.9, False)])
-def test_a_phone_whose_return_is_not_reported_may_be_cleared_until_it_speaks(listed_s: float, asked: float,
-                                                                             excused: bool) -> None:
+def test_no_phone_may_be_thrown_off_for_a_roam_in_the_middle_of_an_exchange() -> None:
     record = correct()
-    record.stale = [Spell(60, 60 + listed_s, 0, 1)]
-    seen(Sight(60, 0, "left", 1), Sight(61, 0, "associated", 1, bound=False), Sight(asked, 0, "asked", 1),
-         Sight(61.5, 0, "deauth", 1, A))(record)
+    seen(Sight(64, 0, "left", 1), Sight(64.5, 0, "associated", 2, bound=False), Sight(64.51, 0, "asked", 2, A),
+         Sight(64.6, 0, "left", 2), Sight(64.7, 0, "associated", 3), Sight(65.4, 0, "deauth", 3, A))(record)
+    assert fails("address_kept.not_refused", record)
+
+
+@pytest.mark.parametrize("came, excused", [(9.1, True), (8.5, False)])
+def test_after_a_start_only_visits_within_two_seconds_cannot_be_ordered(came: float, excused: bool) -> None:
+    record = correct()
+    record.kinds = ["Sleeper", *["Phone"] * 3]
+    seen(Sight(came, 0, "associated", 2), Sight(10.9, 0, "left", 2), Sight(18, 0, "deauth", 1, A))(record)
     assert fails("address_kept.not_refused", record) != excused
 
 
@@ -309,13 +314,11 @@ def test_only_a_fault_on_its_path_gives_a_lease_more_time(cut: tuple[int, int]) 
     assert fails("lease_known.in_table", record) == (cut == (3, 4))
 
 
-@pytest.mark.parametrize("listed_s, excused", [(20, True), (3, False)])
-def test_a_sleeper_may_be_missed_while_two_list_it_after_a_restart(listed_s: int, excused: bool) -> None:
+def test_a_sleeper_is_owed_its_packets_after_its_routers_restart() -> None:
     record = correct()
     record.kinds = ["Sleeper", "Phone", "Phone", "Phone"]
-    record.stale = [Spell(10, 10 + listed_s, 0, 2)]
     record.probes = [probe(25, INTERNET, 0, 0, 1, False)]
-    assert fails("roam_reached.probe", record) != excused
+    assert fails("roam_reached.probe", record)
 
 
 @pytest.mark.parametrize("jammed, lost", itertools.product([False, True], [2, 3]))
@@ -430,16 +433,6 @@ def test_a_merge_brings_a_squatters_location_only_from_the_far_side(squatter_at:
     record.probes = [Probe(45, 4, INTERNET, squatter_at, INTERNET, forbidden="as another", alias=A),
                      *(probe(t, INTERNET, 0, 0, 1, t != 50.5) for t in (49, 50.5, 51))]
     assert fails("roam_reached.probe", record) != excused
-
-
-@pytest.mark.parametrize("came_back, excused", [(42.2, True), (42, False)])
-def test_a_router_clears_a_phone_only_once_it_can_know_that_it_has_gone(came_back: float,
-                                                                        excused: bool) -> None:
-    record = correct()
-    seen(Sight(31, 0, "left", 1), Sight(31.1, 0, "associated", 11), Sight(came_back, 0, "left", 11),
-         Sight(came_back + 0.1, 0, "associated", 2), Sight(45, 0, "left", 2), Sight(45.1, 0, "associated", 1),
-         Sight(45.2, 0, "deauth", 1, A))(record)
-    assert fails("address_kept.not_refused", record) != excused
 
 
 @pytest.mark.parametrize("judge, lease_s, excused", [
@@ -693,12 +686,11 @@ def test_a_phone_that_has_declined_an_address_twice_does_not_get_it_again_by_a_w
 
 
 @pytest.mark.parametrize("kind, came_from, stood_s, deauths, excused", [
-    ("Sleeper", 10, 5, [51], True), ("Phone", 10, 5, [51], False), ("Sleeper", 8, 5, [51], False),
-    ("Sleeper", 10, 5, [49], False), ("Sleeper", 10, 5, [61], False), ("Sleeper", 10, 5, [51, 55], False),
-    ("Sleeper", 8, 1, [42], True), ("Sleeper", 8, 3, [42], False), ("Sleeper", 8, 1, [40.5], False),
-    ("Sleeper", 8, 1, [51], False)])
+    ("Sleeper", 8, 0.4, [42], True), ("Phone", 8, 0.4, [42], False), ("Sleeper", 8, 0.6, [42], False),
+    ("Sleeper", 8, 0.4, [40.5], False), ("Sleeper", 8, 0.4, [51], False), ("Sleeper", 8, 0.4, [42, 45], False),
+    ("Sleeper", 10, 0.4, [51], True), ("Sleeper", 10, 0.4, [61], False), ("Sleeper", 10, 5, [55], False)])
 def test_a_sleeper_is_thrown_off_once_and_only_while_its_place_is_in_doubt(
-        kind: str, came_from: int, stood_s: int, deauths: list[float], excused: bool) -> None:
+        kind: str, came_from: int, stood_s: float, deauths: list[float], excused: bool) -> None:
     record = correct()
     record.kinds = ["Phone"] * 4 + [kind]
     seen(Sight(40 - stood_s, 4, "associated", came_from), ack(40.01 - stood_s, 4, came_from, D, FIRM),

@@ -8,7 +8,7 @@ import pytest
 
 from .checks import judge
 from .checks.access import GATEWAY_MAC
-from .record import INTERNET, Arp, Call, Fault, Flow, Lease, Loop, Probe, Record, Relaunch, Sight, Spell
+from .record import INTERNET, Arp, Call, Fault, Flow, Lease, Loop, Probe, Record, Relaunch, Sight
 from .samples import A, B, C, D, FIRM, TENTATIVE, Doctor
 from .samples import ack, advert, correct, firm_row, flow, harbour, nak, probe, promenade, said, seen
 from .samples import walk_in_after_a_release, workshop
@@ -47,23 +47,12 @@ def starve(record: Record) -> None:
     record.probes[50:50] = [probe(t, 0, 1, 1, 11, False) for t in (62.1, 62.2, 62.3)]
 
 
-def misdate(record: Record) -> None:
-    """A sleeper stood at router 2 for 2.5 s, and is thrown off at router 1 when that has restarted."""
-    record.kinds = ["Sleeper", *["Phone"] * 3]
-    record.stale = [Spell(10.9, 40, 0, 2)]
-    seen(Sight(8.5, 0, "associated", 2), Sight(10.9, 0, "left", 2), Sight(18, 0, "deauth", 1, A))(record)
-
-
 DOCTORS: dict[str, Doctor] = {
-    "address_kept.asker_stays": seen(
-        Sight(64, 0, "left", 1), Sight(64.5, 0, "associated", 2, bound=False), Sight(64.51, 0, "asked", 2, A),
-        Sight(64.6, 0, "left", 2), Sight(64.7, 0, "associated", 3), Sight(65.4, 0, "deauth", 3, A)),
     "address_kept.holder": said(65, 7, firm_row(65, A, 4, 60, 7)),
     "address_kept.not_refused": seen(nak(65, 0, 1, A)),
     "address_kept.packets": lambda record: record.probes.append(Probe(65, 1, 0, 11, -1, taker=4, taken_at=7)),
     "address_kept.release_bars_none": walk_in_after_a_release,
     "address_kept.renewed": lapse,
-    "address_kept.sleeper_stays": misdate,
     "conflict_settled.firm_wins": seen(nak(53, 2, 5, C), without=71),
     "conflict_settled.location": said(65, 7, firm_row(65, A, 0, 12, 2)),
     "conflict_settled.logged": lambda record: record.logs.pop(),

@@ -40,6 +40,13 @@ add_test(NAME scenario.merge-among-slow-routers
          COMMAND sh -c [[python3 "$1" >merge.jsonl && "$0" run merge.jsonl --engine sim --threads 1 --quiet --seed 2]]
                  $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/slow_merge.py)
 
+# These routers miss every deadline, so only the count is judged.
+add_test(NAME scenario.overloaded-routers-throw-nobody-off
+         COMMAND sh -c [["$0" generate churn --routers 16 --phones 600 --peak-rate 600 --slow 200 --seconds 20 >overload.jsonl &&
+                         rm -rf overload; "$0" run overload.jsonl --engine sim --threads 1 --quiet --out overload;
+                         python3 -c 'import json, sys; sys.exit(json.load(sys.stdin)["seen"]["deauths"] > 0)' <overload/report.json]]
+                 $<TARGET_FILE:tidemesh-lab>)
+
 # Each run takes 0.7 GB, and far more with sanitizers.
 if(NOT TIDEMESH_SANITIZE)
   add_test(NAME scenario.merge-among-slow-routers-on-other-seeds

@@ -101,16 +101,18 @@ def test_a_paused_daemon_does_not_stop_hostapd_and_learns_what_it_missed(net: Ne
     wait_for("the new router to host the phone", lambda: new.hosts(phone.address), 20)
 
 
-def test_the_old_access_point_forgets_a_phone_that_has_roamed(net: Network) -> None:
+def test_a_roam_deauthenticates_nobody_and_a_layer_2_update_shows_the_return(net: Network) -> None:
     old, new = net.line(2)
     net.start(old, new)
     old_point, new_point = AccessPoint(old), AccessPoint(new)
-    phone, resident = quiet_phone(net, "phone", old_point), quiet_phone(net, "resident", old_point)
+    phone = quiet_phone(net, "phone", old_point)
 
     roam_by_hostapd(phone, new_point)
-    wait_for("the stale entry to go", lambda: old_point.has_dropped(phone))
-    resident.wait_to_ping(phone.address)
-    assert not new_point.has_dropped(phone) and not old_point.has_dropped(resident)
+    holds_for("the old access point keeps its entry", lambda: not old_point.has_dropped(phone), 3)
+    phone.associate(old)
+    phone.send_layer_2_update()
+    wait_for("the old router to host the phone again", lambda: old.hosts(phone.address))
+    assert not new_point.has_dropped(phone)
 
 
 def test_hostapd_may_run_as_another_user_though_the_daemon_has_only_its_units_rights(net: Network) -> None:

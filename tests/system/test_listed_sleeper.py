@@ -102,7 +102,7 @@ def test_a_sleeper_whose_return_was_lost_in_a_stall_gets_its_route(net: Network)
             hostapd.associated = time.monotonic()
             time.sleep(0.5)
         wait_for("the route to return", lambda: place(there) == here.name, 4)
-        wait_for("the other access point to forget the phone", lambda: point.has_dropped(phone))
+        holds_for("the route stays", lambda: place(there) == here.name and not point.has_dropped(phone), 3)
 
 
 def test_a_listed_sleeper_is_known_to_have_returned_by_its_layer_2_update(net: Network) -> None:

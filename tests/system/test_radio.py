@@ -12,7 +12,7 @@ import pytest
 from rig import GATEWAY, Network, Node, Transfer, holds_for, wait_for
 from rig.border import open_uplink
 from rig.packets import Capture, udp_packet
-from rig.station import EVERYONE, RELEASE, REQUEST, Station
+from rig.station import EVERYONE, REQUEST, Station
 from rig.wifi import SECURITY, Handset, Lamppost, Monitor, Town
 
 pytestmark = pytest.mark.radio
@@ -108,47 +108,52 @@ def test_a_phone_answers_another_phone_at_once_after_each_roam(net: Network) -> 
     assert max(waits) < 0.1
 
 
-@pytest.mark.parametrize("security", ["wpa3", "802.11r"])
-def test_a_quiet_phone_is_found_at_once_when_it_goes_back(net: Network, security: str) -> None:
+@pytest.mark.parametrize("security, setting, longest_gap", [
+    ("802.11r", "", 0.5), ("wpa3", "", 1.5), ("wpa3", "assoc_sa_query_max_timeout=250", 0.5)])
+def test_a_quiet_phone_is_found_at_once_where_it_is_still_listed(net: Network, security: str, setting: str,
+                                                                 longest_gap: float) -> None:
+    """WPA3's access point first puts the phone off, while it checks the old association."""
     town = Town(net, 3, security)
     server = wire_server(net, town)
-    town.start()
+    town.start(setting)
     _, home, away = town.routers
     phone = quiet_phone(town, home)
     pings = Pings(server, phone.address)
 
     for old, new in [(home, away), (away, home), (home, away)]:
-        time.sleep(1)
         phone.roam(new)
         assert pings.after_connection(phone) < 0.1
-        wait_for("the stale entry to go", lambda: not old.lists(phone), timeout=1)
-    # A stale entry would have made WPA3's access point put the phone off for a second.
-    assert pings.longest_gap() < 0.5
+        time.sleep(3)
+        assert old.lists(phone)
+    print("longest gap:", pings.longest_gap())
+    assert pings.longest_gap() < longest_gap
+    assert not phone.times_of("CTRL-EVENT-DISCONNECTED")
 
 
-def test_a_quiet_wpa3_phone_is_found_by_its_handshake_where_it_is_still_listed(net: Network) -> None:
-    town = Town(net, 3, "wpa3")
-    server = wire_server(net, town)
+@pytest.mark.parametrize("security", SECURITY)
+def test_a_sleeper_that_returns_while_no_daemon_runs_gets_its_route(net: Network, security: str) -> None:
+    """Both access points list it, so each must date it by its latest association. hostapd does not with
+    802.11r, and there it is made to associate again."""
+    town = Town(net, 3, security)
     town.start()
     _, home, away = town.routers
     phone = quiet_phone(town, home)
-    # A router clears the entry of a phone whose route it loses, so this one is made to give the route up first.
-    Station(phone, phone.mac).send_dhcp(RELEASE, phone.address)
-    wait_for("delivery to stop", lambda: home.number("phones") == 0)
-    phone.roam(away)
-    pings = Pings(server, phone.address)
-
+    phone.sysctl("net.ipv4.conf.all.arp_ignore", 8)
     time.sleep(3)
-    assert home.lists(phone)
+    phone.roam(away)
+    wait_for("the handover", lambda: away.hosts(phone.address))
+    home.kill()
+    time.sleep(3)
     phone.roam(home)
-    assert pings.after_connection(phone) < 0.1
-    assert home.hostapd.output().count("AP-STA-CONNECTED") == 1
+    net.start(home)
+    wait_for("the route to return", lambda: home.hosts(phone.address) and not away.hosts(phone.address), 30)
+    assert len(phone.times_of("CTRL-EVENT-DISCONNECTED")) == (security == "802.11r")
 
 
 @pytest.mark.parametrize("security", SECURITY)
 def test_an_access_point_that_still_lists_a_phone_sends_a_layer_2_update_when_it_returns(
         net: Network, security: str) -> None:
-    """The programs go by that while the daemon is stopped."""
+    """The daemon goes by that, and so do the programs while it is stopped."""
     town = Town(net, 3, security)
     town.start()
     _, home, away = town.routers

@@ -9,7 +9,7 @@ from .. import logs
 from ..claims import ROUNDING_S, SOLICITORS, Claim, Claims
 from ..holds import Hold, Holds, Stay
 from ..orders import Orders
-from ..record import Probe, Record, Sight, Spell, Table
+from ..record import Probe, Record, Sight, Table
 from ..truth import CATCH_UP_S, MERGE_S, UPSTREAM, Truth
 from ..ways import Ways
 
@@ -21,7 +21,7 @@ MARGIN_S = 2  # by which a claim outlasts its lease
 ASKING_S = 1  # to ask every router once
 FLIGHT_S = 0.5  # for a packet or a fault to take effect, and for this check's own delays
 # Each is broken by one of the README's known issues, in some runs, and by nothing else.
-EXPECTED_TO_FAIL = {"address_kept.asker_stays", "address_kept.release_bars_none", "address_kept.sleeper_stays"}
+EXPECTED_TO_FAIL = {"address_kept.release_bars_none"}
 
 T = TypeVar("T", Table, Probe)
 
@@ -107,9 +107,6 @@ class Inquiry:
                 self.borrowed[probe.alias].append(probe)
             else:
                 self.sent[probe.source].append(probe.t)
-        self.listings: dict[int, list[Spell]] = defaultdict(list)
-        for listing in record.stale:
-            self.listings[listing.phone].append(listing)
         self._twins = {twin.phone: twin for twin in record.twins}
         self._others = {hold: [claim for claim in self.claims.on[hold.address] if claim.phone != hold.phone
                                and claim.t < hold.end + MERGE_S
@@ -138,22 +135,6 @@ class Inquiry:
         """Where the phone or its twin stood."""
         twin = self._twins.get(phone)
         return self.holds.stays[phone] + ([Stay(twin.router, twin.t, twin.until)] if twin else [])
-
-    def hidden(self, hold: Hold, stay: Stay, t: float) -> bool:
-        """Two access points list a sleeper, and only the phone could say which is right."""
-        if hold.kind != "Sleeper":
-            return False
-        seen = max(stay.start, hold.acks_before(t - ROAM_S)[-1].t)
-        woke, fragment = self.truth.at(t).woke[stay.router], self.truth.at(seen).fragment[stay.router]
-        listings = [old for old in self.listings[hold.phone] if old.router != stay.router
-                    and old.t <= seen and t < old.until + MERGE_S]
-        # Its router has started since, and so has no sighting to show.
-        tied = seen < woke + FLIGHT_S and any(woke < old.until for old in listings)
-        # The phone was heard on both sides of a split within a second, which their clocks cannot order.
-        close = any(old.router not in fragment and any(seen - 1 < sight.t <= old.t and sight.saw != "left"
-                                                       for sight in self.holds.sights[hold.phone])
-                    for old in listings)
-        return tied or close
 
     def firm(self, ack: Sight) -> bool:
         return ack.lease_s == self.record.lease_s

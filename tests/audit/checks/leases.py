@@ -1,10 +1,9 @@
 """Leases: that each address is granted once, and that they are kept, served, and firm when they should be."""
 
 import itertools
-import math
 
 from ..claims import ROUNDING_S
-from ..holds import MISSED, Hold, Stay
+from ..holds import Hold, Stay
 from ..kinds import AWAKE_S
 from ..record import Fault, Record, Sight
 from ..share import in_doubt, long_gone, share_of, steward_of
@@ -132,39 +131,25 @@ def recognisable(case: Inquiry, hold: Hold, grant: Sight) -> bool:
                                        for claim in case.claims.of(grant.address, hold.phone, grant.t))
 
 
-def shown_at(case: Inquiry, phone: int, stay: Stay) -> float:
-    """An access point that still lists a phone reports no return, and one with no address greets nobody."""
-    if stay.online == stay.start or not any(old.router == stay.router and old.t <= stay.start < old.until
-                                            for old in case.listings[phone]):
-        return stay.start
-    return next((sight.t for sight in case.holds.sights[phone]
-                 if sight.saw == "asked" and sight.t >= stay.start), math.inf)
-
-
-def cleared_by(case: Inquiry, phone: int, left: Stay, back: Stay) -> float:
-    """A router learns late of a phone's leaving if it went across a split, and then waits for up to 2 s."""
-    seen = min((case.truth.met(left.router, stay.router, stay.start, stay.end)
-                for stay in case.holds.stays[phone] if left.end <= stay.start < back.start), default=math.inf)
-    return max(left.end + MERGE_S, seen + ROAM_S + ASKING_S if seen < math.inf else 0)
-
-
 def place_in_doubt(case: Inquiry, phone: int, stay: Stay, t: float) -> bool:
-    """It has just come from another router, or one that missed its leaving has just come back in reach."""
-    asked_from = max(case.truth.met(stay.router, stay.router, stay.start, t), stay.start, *(
-        fault.t for fault in case.record.faults if fault[1:3] == ("start", stay.router) and fault.t < t))
-    if t < asked_from + MERGE_S and any(
-            sight.saw in ("associated", "ack") and sight.router != stay.router
-            and stay.start - ROAM_S < sight.t <= stay.start for sight in case.holds.sights[phone]):
-        return True
-    partings = [(left.router, max(stay.start, epoch.t)) for left in case.holds.stays[phone]
-                if left.router != stay.router and stay.start - case.record.lease_s < left.end <= stay.start
-                and not (left.end + ROAM_S < stay.start and all(
-                    left.router in epoch.fragment[stay.router]
-                    for epoch in case.truth.during(left.end, left.end + ROAM_S)))
-                for epoch in case.truth.during(stay.start, min(t, stay.start + ROAM_S))
-                if left.router not in epoch.fragment[stay.router]]
-    return any(t - MERGE_S < case.truth.met(router, stay.router, since, t + FLIGHT_S) < math.inf
-               for router, since in partings)
+    """It came too soon after another router saw it for the two to say which was later, or that one is lost."""
+    def in_reach(router: int, start: float) -> list[bool]:
+        return [router in epoch.fragment[stay.router] for epoch in case.truth.during(start, t + FLIGHT_S)]
+
+    def ties(old: Stay) -> bool:
+        # A router that has started since has only a list, which gives whole seconds.
+        listed = any(fault.what == "start" and fault.router in (old.router, stay.router)
+                     and old.start < fault.t + FLIGHT_S and fault.t < t for fault in case.record.faults)
+        error = ROAM_S if listed or case.slow(stay.start, t) else FLIGHT_S
+        return (t < stay.start + MERGE_S or not all(in_reach(old.router, t - MERGE_S))) and any(
+            sight.saw in ("associated", "ack") and sight.router == old.router
+            and stay.start - error < sight.t <= stay.start for sight in case.holds.sights[phone])
+
+    def is_lost(old: Stay) -> bool:
+        return any(in_reach(old.router, t - MERGE_S)) and not all(in_reach(old.router, t - ROAM_S))
+
+    return any(ties(old) or is_lost(old) for old in case.holds.stays[phone]
+               if old.router != stay.router and stay.start - case.record.lease_s < old.end <= stay.start)
 
 
 def asked_where_it_is(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
@@ -179,32 +164,9 @@ def asked_where_it_is(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
     return not awake and (place_in_doubt(case, hold.phone, stay, t) or other_lost)
 
 
-def taken_for_a_sleeper(case: Inquiry, hold: Hold, deauth: Sight) -> bool:
-    """It has roamed in the middle of a DHCP exchange, has yet to ask again, and its place is in doubt."""
-    stay = next((stay for stay in case.holds.stays[hold.phone] if stay.start < deauth.t <= stay.end), None)
-    before = [sight.saw for sight in case.holds.sights[hold.phone]
-              if sight.t < deauth.t and sight.saw not in MISSED]
-    return deauth.saw == "deauth" and before[-3:] == ["asked", "left", "associated"] and stay is not None \
-        and stay.online > deauth.t and place_in_doubt(case, hold.phone, stay, deauth.t) \
-        and not case.rivals(hold, deauth.router, deauth.t)
-
-
-def misdated_at_a_start(case: Inquiry, hold: Hold, deauth: Sight) -> bool:
-    """Another access point lists the sleeper, from up to a second earlier than should raise a doubt."""
-    stays = [stay for stay in case.holds.stays[hold.phone] if stay.start < deauth.t]
-    listing = {old.router for old in case.listings[hold.phone] if old.t < deauth.t < old.until + MERGE_S}
-    woke = case.truth.at(deauth.t).woke[deauth.router]
-    return deauth.saw == "deauth" and hold.kind == "Sleeper" and deauth.t < woke + MERGE_S and any(
-        old.router in listing - {deauth.router} and ROAM_S <= stays[-1].start - old.start < ROAM_S + 1
-        for old in stays) and stays[-1].start < woke and not case.has_lost(hold, deauth.router, deauth.t)
-
-
 def may_be_thrown_off(case: Inquiry, hold: Hold, deauth: Sight) -> bool:
-    """A router clears a phone that has roamed away from its access point's list, and may cross its return."""
     t, router = deauth.t, deauth.router
     stays = [stay for stay in case.holds.stays[hold.phone] if stay.router == router and stay.start <= t]
-    crossed = len(stays) > 1 and t < shown_at(case, hold.phone, stays[-1]) + CLEARING_S \
-        and t < cleared_by(case, hold.phone, *stays[-2:])
     # A loser may have its new address before the command to throw it off has reached the access point.
     lost = any(old.refused and old.end <= t < old.end + CLEARING_S and case.has_lost(old, router, old.end)
                for old in case.holds.of[hold.phone])
@@ -213,7 +175,7 @@ def may_be_thrown_off(case: Inquiry, hold: Hold, deauth: Sight) -> bool:
         probe.source == hold.phone and stays[-1].start < probe.t < t
         for probes in case.borrowed.values() for probe in probes)
     # A station that has gone silent may only be asleep.
-    return crossed or lost or strayed or case.cloned(hold.phone, t) \
+    return lost or strayed or case.cloned(hold.phone, t) \
         or case.orders.may_be_banned(hold.phone, router, t, t) \
         or case.shares_credit(hold, router, t, case.record.lease_s) \
         or bool(stays) and asked_where_it_is(case, hold, stays[-1], t)
@@ -227,14 +189,7 @@ def check_endings(case: Inquiry) -> None:
             refusals.append(hold.ending)
         case.verdict.checked["address_kept.not_refused"] += not refusals
         for refusal in refusals:
-            if taken_for_a_sleeper(case, hold, refusal):
-                case.require("address_kept.asker_stays", False, refusal.t,
-                             f"router {refusal.router} threw {hold} off before it asked again", hold)
-            elif misdated_at_a_start(case, hold, refusal):
-                case.require("address_kept.sleeper_stays", False, refusal.t,
-                             f"router {refusal.router} threw {hold} off after its start", hold)
-            else:
-                check_refusal(case, hold, refusal)
+            check_refusal(case, hold, refusal)
         if hold.ending and not case.has_lost(hold, hold.acks[-1].router, hold.end):
             half = hold.end - hold.acks[-1].lease_s / 2
             stay = case.standing(hold, half, hold.end - FLIGHT_S)

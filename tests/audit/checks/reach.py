@@ -19,8 +19,7 @@ def owed(case: Inquiry, phone: int, t: float) -> bool:
     """Whether the phone has stood long enough, with an address that is its own."""
     hold = case.holds.hold(phone, t)
     stay = hold and case.standing(hold, t - ROAM_S, t + CROSSING_S)
-    if not hold or not stay or case.cloned(phone, t) or nameless(case, hold, stay, t) \
-            or case.hidden(hold, stay, t):
+    if not hold or not stay or case.cloned(phone, t) or nameless(case, hold, stay, t):
         return False
     if case.has_lost(hold, stay.router, t) or case.shares_credit(hold, stay.router, t):
         return False
@@ -54,7 +53,7 @@ def nameless(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
 def placed_across(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
     """Lately the phone was across a split from here, so there is a conflict over where it is.
 
-    A roam in the 2 s before the split counts, since the old router is still asking after the phone.
+    A roam in the 2 s before the split counts, since the old router may not have heard of it.
     """
     since = t - case.record.lease_s - MERGE_S
     places = {old.router for old in case.visits(hold.phone) if since < old.end <= t

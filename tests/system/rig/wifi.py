@@ -180,11 +180,11 @@ class Town:
         for router in self.routers:
             router.mesh_radio.tune(sum(self._links[ends] for ends in working if router in ends))
 
-    def start(self) -> None:
+    def start(self, *for_hostapd: str) -> None:
         """With hostapd on a bridge, as docs/operating.md has it."""
         for router in self.routers:
             router.add_bridge("br-guest")
-            router.start_hostapd("bridge=br-guest")
+            router.start_hostapd("bridge=br-guest", *for_hostapd)
             router.start(access="br-guest")
         self._net.settle(*self.routers)
 

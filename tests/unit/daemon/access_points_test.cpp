@@ -282,9 +282,11 @@ TEST_F(AccessPointsTest, AListedStationIsDatedByItsAssociation) {
   const Time before = now();
   EXPECT_EQ(run(5), Reports(1, {kPhone, listed}));
   EXPECT_TRUE(before - 101s <= arrived_ && arrived_ <= now() - 101s);
-  radio.details = "connected_time=-1\n";
-  run(31);
-  EXPECT_EQ(arrived_, Time::min());
+  for (const char* undated : {"connected_time=-1\n", "AKMSuiteSelector=00-0f-ac-4\nconnected_time=100\n"}) {
+    radio.details = undated;
+    run(31);
+    EXPECT_EQ(arrived_, Time::min());
+  }
 }
 
 TEST_F(AccessPointsTest, APhoneThatChangesBandHasNotLeft) {

@@ -1,6 +1,6 @@
 #include "unit/roaming/street.hpp"
 
-// A phone that may be here, lacks its route and ignores probes is made to associate again.
+// Routers work out where a silent phone is. It is made to associate again only if none of them can tell.
 namespace tidemesh::roaming::test {
 namespace {
 
@@ -29,17 +29,59 @@ struct Recall : Street {
   Phone& guest = join(1, address(7), 0);
 };
 
-TEST_F(Recall, APlainRoamClearsTheOldEntryAndThrowsNobodyOff) {
+TEST_F(Recall, ARoamDeauthenticatesNobodyAfterAStayOfAnyLength) {
   for (const bool awake : {true, false}) {
     guest.awake = awake;
-    guest.deauthentications = 0;
-    roam(guest, awake ? 2 : 0);
-    run(400ms);
-    EXPECT_EQ(guest.deauthentications, 1);
-    EXPECT_TRUE(stays_at(guest.at));
-    EXPECT_EQ(guest.deauthentications, 1);
-    EXPECT_EQ(guest.thrown_off, 0);
+    for (const Duration stay : {20ms, 100ms, 700ms, 5000ms}) {
+      ask_for_lease(guest);
+      run(100ms);
+      for (const size_t via : {1, 2, 0, 2}) {
+        roam(guest, via);
+        run(stay);
+        roam(guest, (via + 1) % 3);
+        run(300ms);
+        ASSERT_TRUE(stays_at(guest.at)) << stay / 1ms << " ms at " << via;
+      }
+    }
   }
+  EXPECT_EQ(guest.deauthentications, 0);
+}
+
+// Both routers that it passes take the route, and whichever wins, one of them has to ask the other.
+struct Flit : Recall, testing::WithParamInterface<std::pair<size_t, size_t>> {
+  void flit(Duration stay) {
+    guest.awake = false;
+    roam(guest, GetParam().first);
+    run(stay);
+    roam(guest, GetParam().second);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(EitherWay, Flit, testing::Values(std::pair(1, 2), std::pair(2, 1)));
+
+TEST_P(Flit, ASleeperIsFollowedUndisturbedThoughItOutrunsTheFirstLocation) {
+  delay = 10ms;
+  flit(14ms);
+  run(1s);
+  EXPECT_TRUE(stays_at(guest.at));
+  EXPECT_EQ(guest.deauthentications, 0);
+}
+
+TEST_P(Flit, ASleeperThatNoRouterCanPlaceAssociatesAgain) {
+  flit(0ms);
+  run(2s);
+  EXPECT_TRUE(stays_at(guest.at));
+  EXPECT_EQ(guest.deauthentications, 1);
+}
+
+TEST_P(Flit, APhoneThatIsAwakeSettlesATieHoweverSlowTheLinksAre) {
+  delay = 300ms;
+  run(20s);
+  flit(20ms);
+  guest.awake = true;
+  run(5s);
+  EXPECT_TRUE(stays_at(guest.at));
+  EXPECT_EQ(guest.deauthentications, 0);
 }
 
 TEST_F(Recall, ASleeperThatRoamsEverySecondIsNeverThrownOff) {
@@ -83,15 +125,45 @@ TEST_F(Recall, AfterAStallAPhonesFramesAreReadBeforeItIsThrownOff) {
   EXPECT_EQ(guest.thrown_off, 0);
 }
 
-TEST_F(Recall, TwoSleepingClonesAreThrownOffAtGrowingGaps) {
+TEST_F(Recall, OfTwoSleepingClonesTheLaterKeepsTheRoute) {
   tick = 20ms;
   guest.awake = false;
+  run(100ms);
   roam(twin.emplace(guest), 2);
-  run(1min);
-  const int early = guest.thrown_off + twin->thrown_off;
-  EXPECT_GE(early, 4);
-  run(1min);
-  EXPECT_LE(guest.thrown_off + twin->thrown_off - early, 2);
+  run(1s);
+  EXPECT_FALSE(run_until(1min, [&] { return hosts(0, guest) || !hosts(2, guest); }));
+  EXPECT_EQ(guest.deauthentications + twin->deauthentications, 0);
+}
+
+// Each reading of the list shows it for five minutes.
+TEST_F(Recall, AnEntryThatAPhoneHasLeftBehindCostsNoFurtherMessage) {
+  run(100ms);
+  roam(guest, 1);
+  roam(guest, 2);
+  run(5s);
+  const auto compared = [&] { return posts[1].router->status().counters["sightings_compared"]; };
+  const uint64_t before = compared();
+  for (Duration age = 35s; age < 2min; age += 30s) {
+    run(30s);
+    list(1, guest, age + 1s);
+  }
+  EXPECT_TRUE(stays_at(2));
+  EXPECT_EQ(compared(), before);
+  EXPECT_EQ(guest.deauthentications, 0);
+}
+
+// Only the two lists show it, and they give whole seconds.
+TEST_F(Recall, AfterABlackoutASleeperIsAtTheAccessPointThatItJoinedTwoSecondsLater) {
+  guest.awake = false;
+  for (const auto& [first, second] : {std::pair<size_t, size_t>(0, 2), {2, 0}}) {
+    guest.at = second;
+    cut_power();
+    list(first, guest, 13s);
+    list(second, guest, 11s);
+    run(6s);
+    EXPECT_TRUE(stays_at(second));
+  }
+  EXPECT_EQ(guest.deauthentications, 0);
 }
 
 // hostapd's events are lost when a stall fills their socket. Its list then dates the return.
@@ -244,8 +316,8 @@ TEST_F(StaleList, TakesNoRouteInASplit) {
   EXPECT_TRUE(stays_at(0));
 }
 
-TEST_F(StaleList, IsClearedSoThatThePhonesReturnInASplitIsReported) {
-  EXPECT_EQ(guest.deauthentications, 1);
+TEST_F(StaleList, DoesNotHideThePhonesReturnInASplit) {
+  EXPECT_EQ(guest.deauthentications, 0);
   cut(0);
   run(10s);
   roam(guest, 1);

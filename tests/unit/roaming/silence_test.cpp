@@ -43,9 +43,36 @@ TEST_F(Unread, APhoneThatIsBackIsNotThrownOffWhileItsGreetingWaits) {
   EXPECT_EQ(guest.thrown_off, 0);
 }
 
-TEST_F(Unread, SocketsThatNeverEmptyOnlyDelayTheClearingOfAnEntry) {
+// Another router reports it in the same moment, takes the route, and dies.
+struct UnreadTie : Unread {
+  UnreadTie() {
+    run(5s);
+    roam(guest, 0);
+    run(2ms);
+    tell(1, guest, StationEvent::connected);
+    EXPECT_TRUE(run_until(100ms, [&] { return !shell.delivered.contains(guest.address); }));
+    posts[1].router.reset();
+  }
+};
+
+TEST_F(UnreadTie, NoPhoneIsRecalledWhileFramesWait) {
+  shell.heard_until = [stuck = now()] { return stuck; };
+  run(10s);
+  EXPECT_EQ(guest.deauthentications, 0);
+}
+
+TEST_F(UnreadTie, SocketsThatNeverEmptyOnlyDelayARecall) {
   shell.heard_until = [this] { return now() - 100ms; };
   EXPECT_TRUE(run_until(2s, [&] { return guest.deauthentications == 1; }));
+}
+
+// The access point has had no room for the command.
+TEST_F(UnreadTie, ARecallIsWithdrawnWhenThePhoneIsHeard) {
+  ASSERT_TRUE(run_until(2s, [&] { return guest.deauthentications == 1; }));
+  ASSERT_TRUE(shell.spared.empty());
+  greet(guest);
+  greet(guest);
+  EXPECT_EQ(shell.spared, std::vector{guest.mac});
 }
 
 TEST_F(Silence, APhoneIsProbedForAsLongAsItHasToAnswer) {
@@ -145,7 +172,7 @@ TEST_F(Probed, ARouterThatIsAlwaysLateSoonStopsAskingAPhoneThatHasLeft) {
     posts[0].stalled = false;
     run(tick);
   }
-  EXPECT_EQ(guest.deauthentications, 1);
+  EXPECT_EQ(guest.deauthentications, 0);
   EXPECT_LE(probes, 3);
 }
 

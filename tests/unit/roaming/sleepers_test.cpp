@@ -39,20 +39,6 @@ TEST_F(OnePhone, AListingJustAfterADisconnectionKeepsASleepersRoute) {
   EXPECT_FALSE(run_until(30s, [&] { return !hosts(0, guest); }));
 }
 
-// The access point has had no room for the command, so it still lists the phone and reports no return.
-TEST_F(OnePhone, TheClearingOfItsEntryIsWithdrawnWhenItIsHeardAgain) {
-  obeys_deauthentications = false;
-  run(5s);
-  roam(guest, 1);
-  run(3s);
-  ASSERT_EQ(guest.deauthentications, 1);
-  ASSERT_TRUE(posts[0].spared.empty());
-  guest.at = 0;
-  greet(guest);
-  greet(guest);
-  EXPECT_EQ(posts[0].spared, std::vector{guest.mac});
-}
-
 TEST_F(OnePhone, ARouterThatItLeftTakesNoRouteInASplit) {
   run(12s);
   roam(guest, 2);
@@ -486,8 +472,8 @@ TEST_F(SleepersExpectedToFail, OneWithALostLeaseIsNotThrownOffAfterItsRouterDies
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(walker.thrown_off, 0), "thrown_off");
 }
 
-// Its return is still on its way to the daemon when that clears its entry.
-TEST_F(SleepersExpectedToFail, APhoneThatHasOnlyJustReturnedIsNotThrownOff) {
+// Its return is still on its way to the daemon when that gives it up.
+TEST_F(OnePhone, APhoneThatHasOnlyJustReturnedIsNotThrownOff) {
   run(5s);
   roam(guest, 1);
   guest.awake = false;
@@ -495,18 +481,18 @@ TEST_F(SleepersExpectedToFail, APhoneThatHasOnlyJustReturnedIsNotThrownOff) {
   guest.at = 0;
   run(40ms);
   roam(guest, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(guest.thrown_off, 0), "thrown_off");
+  EXPECT_EQ(guest.thrown_off, 0);
 }
 
 // It answers no probe until it has its ACK, and the two routers date its visits alike.
-TEST_F(SleepersExpectedToFail, APhoneThatRoamsWhileItAsksIsNotThrownOff) {
+TEST_F(OnePhone, APhoneThatRoamsWhileItAsksIsNotThrownOff) {
   run(5s);
   guest.awake = false;
   roam(guest, 2);
   ask_for_lease(guest);
   roam(guest, 1);
   run(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(guest.thrown_off, 0), "thrown_off");
+  EXPECT_EQ(guest.thrown_off, 0);
 }
 
 // The phone's side has been off, so its clock dates the roam before the other side's last sighting.
