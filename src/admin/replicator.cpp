@@ -10,7 +10,7 @@ using records::Record;
 using records::RecordSet;
 
 constexpr size_t kSumsInMessage = 160;
-constexpr size_t kRoomForRecords = Channels::kMaxMessage - 28;
+constexpr size_t kRoomForRecords = Channels::kMaxMessage - 29;
 // For one message, so that a search for a few slots does not hold up the router.
 constexpr size_t kMostScanned = 8192;
 // Neighbours mostly have the same, so they are pulled from in turn. One that is silent loses its turn.
@@ -31,7 +31,7 @@ class Load {
  public:
   bool add(Record record) {
     const size_t before = out_.size();
-    record.own = false;
+    record.dated = false;
     pack(out_, preceding_, record);
     if (out_.size() <= kRoomForRecords) return true;
     out_.truncate(before);
@@ -51,16 +51,29 @@ Duration Replicator::clock() const { return std::chrono::floor<std::chrono::mill
 
 void Replicator::on_neighbour_up(NeighbourId neighbour) {
   peers_.erase(neighbour);
-  peers_.try_emplace(neighbour);
+  peers_[neighbour].owed_clock = !records_.order_clock().other_eras().empty();
+  busy_ = true;
   if (records_.sum() != 0 || records_.epoch() || signer_) send_digest(neighbour, true);
 }
 
+void Replicator::send_owed_clocks(NeighbourId to) {
+  if (std::exchange(peers_.at(to).owed_clock, false))
+    channels_.send(
+        to, encode(Records{
+                .clock = clock(), .stamp = records_.stamp(), .eras = records_.order_clock().other_eras()}));
+}
+
+void Replicator::send(NeighbourId to, Buffer message) {
+  send_owed_clocks(to);
+  channels_.send(to, std::move(message));
+}
+
 void Replicator::send_digest(NeighbourId to, bool wants_yours) {
-  channels_.send(to, encode(Digest{clock(), records_.sum(), wants_yours, records_.stamp()}));
+  send(to, encode(Digest{clock(), records_.sum(), wants_yours, records_.stamp()}));
 }
 
 void Replicator::send_records(NeighbourId to, Bytes packed, Records::Cause cause, std::optional<Rush> way) {
-  channels_.send(to, encode(Records{clock(), packed, cause, way, records_.stamp()}));
+  send(to, encode(Records{clock(), packed, cause, way, records_.stamp()}));
 }
 
 void Replicator::compare_again(NeighbourId neighbour) {
@@ -97,7 +110,7 @@ void Replicator::on_message(NeighbourId from, const Pull& pull) {
 }
 
 void Replicator::on_message(NeighbourId from, const Records& message) {
-  hear_clocks(from, message.clock, message.stamp);
+  hear_clocks(from, message.clock, message.stamp, message.eras);
   Peer& peer = peers_.at(from);
   source_ = &peer;
   source_was_pulled_ = message.cause != Records::Cause::news;
@@ -114,7 +127,7 @@ void Replicator::on_message(NeighbourId from, const Records& message) {
   const Record* record = in.next();
   // A pull is answered in order of name, so admissions come last.
   has_pulled_orders_ |= message.cause == Records::Cause::last_pulled ||
-                        (source_was_pulled_ && record != nullptr && record->is_admission());
+                        (source_was_pulled_ && record != nullptr && record->is_admission_order());
   if (record != nullptr && message.rush && message.rush->hops_left > 0)
     rush(record->name, {message.rush->to, static_cast<uint8_t>(message.rush->hops_left - 1)});
 }
@@ -126,11 +139,13 @@ void Replicator::on_message(NeighbourId from, const Wanted& wanted) {
 }
 
 // A jump is news in itself: it may end records at routers that have nothing else to learn.
-void Replicator::hear_clocks(NeighbourId from, Duration reading, const records::Stamp& stamp) {
+void Replicator::hear_clocks(NeighbourId from, Duration reading, const records::Stamp& stamp,
+                             std::span<const records::OtherEra> eras) {
   const Duration before = clock();
-  const records::Stamp stamp_before = records_.stamp();
-  records_.hear_clock(reading, stamp);
-  const bool news = clock() - before > kWorthTelling || differ(records_.stamp(), stamp_before);
+  const records::OrderClock order_clock = records_.order_clock();
+  records_.hear_clock(reading, stamp, eras);
+  const bool news = clock() - before > kWorthTelling || differ(records_.stamp(), order_clock.now()) ||
+                    records_.order_clock().other_eras() != order_clock.other_eras();
   for (auto& [neighbour, peer] : peers_) {
     if (neighbour != from && news) peer.owed_clock = true;
   }
@@ -192,7 +207,9 @@ bool Replicator::pulling() const {
 }
 
 void Replicator::poll() {
-  if (signer_ != context_.settings.operator_key) {
+  const bool more_givers =
+      std::exchange(givers_revision_, records_.givers().revision()) != records_.givers().revision();
+  if (signer_ != context_.settings.operator_key || more_givers) {
     signer_ = context_.settings.operator_key;
     for (const auto& [neighbour, peer] : peers_) compare_again(neighbour);
   }
@@ -229,7 +246,7 @@ void Replicator::pull(NeighbourId neighbour, Peer& peer) {
     Pull message{.clock = clock(), .first_slot = static_cast<uint16_t>(first), .stamp = records_.stamp()};
     for (size_t slot = first; slot < first + kSumsInMessage; ++slot)
       message.sums.push_back(records_.sum(slot));
-    channels_.send(neighbour, encode(message));
+    send(neighbour, encode(message));
   }
 }
 
@@ -245,8 +262,8 @@ void Replicator::send_owed(NeighbourId neighbour, Peer& peer) {
   }
   peer.owed.assign(next, owed.end());
   peer.owed_now = !peer.owed.empty();
-  if (std::exchange(peer.owed_clock, false) || !load.packed().empty())
-    send_records(neighbour, load.packed(), Records::Cause::news);
+  send_owed_clocks(neighbour);
+  if (!load.packed().empty()) send_records(neighbour, load.packed(), Records::Cause::news);
 }
 
 void Replicator::send_pulled(NeighbourId neighbour, Peer& peer, const Name& from) {

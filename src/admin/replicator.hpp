@@ -51,7 +51,9 @@ class Replicator final : records::RecordSet::Watcher {
     Cause cause = Cause::news;
     std::optional<Rush> rush;
     records::Stamp stamp;
-    auto fields() { return std::tie(clock, packed, cause, rush, stamp); }
+    // Only in one with no records, which goes ahead of whatever may make the neighbour's clock jump.
+    std::vector<records::OtherEra> eras;
+    auto fields() { return std::tie(clock, packed, cause, rush, stamp, eras); }
   };
   struct Wanted {
     static constexpr Topic kTopic = Topic::record_wanted;
@@ -114,7 +116,10 @@ class Replicator final : records::RecordSet::Watcher {
   void on_record(const records::Record& record) override;
   void owe(Peer& peer, const records::Name& name);
   Duration clock() const;
-  void hear_clocks(NeighbourId from, Duration reading, const records::Stamp& stamp);
+  void hear_clocks(NeighbourId from, Duration reading, const records::Stamp& stamp,
+                   std::span<const records::OtherEra> eras = {});
+  void send_owed_clocks(NeighbourId to);
+  void send(NeighbourId to, Buffer message);
   void send_digest(NeighbourId to, bool wants_yours);
   void send_records(NeighbourId to, Bytes packed, Records::Cause cause, std::optional<Rush> way = {});
   void compare_again(NeighbourId neighbour);
@@ -129,6 +134,7 @@ class Replicator final : records::RecordSet::Watcher {
   Channels& channels_;
   records::RecordSet& records_;
   std::optional<PublicKey> signer_;  // whose records were accepted at the last poll
+  uint64_t givers_revision_ = 0;
   std::map<NeighbourId, Peer> peers_;
   Peer* source_ = nullptr;                  // of the records that are being merged
   const records::Record* heard_ = nullptr;  // the one in hand

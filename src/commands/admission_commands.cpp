@@ -7,7 +7,6 @@
 #include "commands/confirmation.hpp"
 #include "commands/signed_orders.hpp"
 #include "records/admissions.hpp"
-#include "records/members.hpp"
 
 namespace tidemesh::shell {
 namespace {
@@ -126,11 +125,12 @@ Reply AdmissionCommands::admit(const Visitor& visitor, Seconds length) {
   admin::Admin& admin = router_.admin(os::now());
   if (length == 0s && records::admitted_until(admin.records, visitor.phone) <= os::now())
     return failure(to_string(visitor.phone) + " is not admitted");
-  // One that has been wiped and given the key serves again, but the others still refuse its orders.
+  // One that is new, or has been wiped, serves once it has the key. But the others refuse its orders.
   const uint32_t self = admin.records.context().id.hardware();
-  const std::optional<records::Member> member = find_member(admin.records, self);
-  if (member && member->revoked && member->key != admin.installation.public_key())
-    return failure(fmt::format("this router's id has been revoked; run tidemeshctl enrol {:06x}", self));
+  const records::Givers& givers = admin.records.givers();
+  if (givers.is_void(givers.own()) && !is_revoked(admin.records, admin.installation.public_key()))
+    return failure(fmt::format(
+        "this router's id is not enrolled, or has been revoked; run tidemeshctl enrol {:06x}", self));
   consult_wall_clock(admin.records);
   if (!records::admit(admin.records, visitor.phone, length))
     return failure("this router has no room for more admissions; give none for longer than a day");

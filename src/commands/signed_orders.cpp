@@ -46,6 +46,14 @@ Json drafts_of(records::RecordSet& records, const std::function<void()>& give_or
   return drafts;
 }
 
+std::optional<records::Stamp> signers_clock(const Json& request) {
+  if (!request.contains("signer") || !request.contains("clock_ms")) return std::nullopt;
+  const int64_t time = request.at("clock_ms");
+  if (time < 1000 || time >= records::kLastReading / 1ms)
+    throw std::invalid_argument("the clock of the computer that signs is not set");
+  return records::Stamp{1ms * time, records::Stamp::kTrue};
+}
+
 Answer list_records(const records::RecordSet& records) {
   const auto all = std::make_shared<const std::vector<Record>>(records.lasting());
   return paged(all->size(), [all](size_t index) { return line_of({{"record", hex_of((*all)[index])}}); });

@@ -21,6 +21,8 @@ bool check_signer(const Json& request, const Settings& settings);
 // The same for a ban, an unban or a switch, which 0.5.0's tidemeshctl would sign only in part.
 bool wants_drafts(const Json& request, const Settings& settings);
 Json drafts_of(records::RecordSet& records, const std::function<void()>& give_order);
+// A signed order is dated by the operator's clock, which no blackout stops.
+std::optional<records::Stamp> signers_clock(const Json& request);
 // All that `enrol` and `revoke` must know.
 Answer list_records(const records::RecordSet& records);
 // Throws std::invalid_argument at the first that is not taken.

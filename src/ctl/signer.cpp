@@ -11,7 +11,6 @@
 #include "records/joined_spans.hpp"
 #include "records/members.hpp"
 #include "records/signing.hpp"
-#include "records/values.hpp"
 
 namespace tidemesh::ctl {
 namespace {
@@ -32,18 +31,15 @@ template <typename... Arguments>
 }
 
 // A router must not get the operator's signature on some other order.
-bool was_asked_for(const Record& draft, const std::string& command, const std::string& what,
-                   const std::vector<Record>& known) {
-  const Kind kind = draft.name.kind;
-  const bool voids_one = kind == Kind::ban && draft.void_from == draft.name.number;
-  if (command == "ban") {
-    const auto bans_it = [&](const Record& record) {
-      return record.name == draft.name && records::value_of<records::Ban>(record).phone == parse_mac(what);
-    };
-    return kind == Kind::ban && (voids_one ? std::ranges::any_of(known, bans_it) : bans_it(draft));
+bool was_asked_for(const Record& draft, const Json& request, const std::vector<Record>& known,
+                   const PublicKey& signer) {
+  const std::string what = request.at("what");
+  if (request.at("command") != "switch") {
+    const records::BanRequest asked{parse_mac(what).value(), request.at("command") == "unban",
+                                    shell::signers_clock(request).value()};
+    return was_asked_for(draft, asked, known, signer);
   }
-  if (command == "unban")
-    return voids_one || (kind == Kind::pardon && Mac::of(draft.name.subject) == parse_mac(what));
+  const Kind kind = draft.name.kind;
   return !draft.void_from && (kind == Kind::switch_terms ||
                               (kind == Kind::switch_order && (draft.withdrawn() || draft.value == what)));
 }
@@ -131,6 +127,8 @@ void Signer::sign_and_send(std::vector<Record> records) const {
 
 std::vector<Json> Signer::order(Json request) const {
   request["knows_pardons"] = true;
+  request["signer"] = to_hex(key_);
+  request["clock_ms"] = shell::wall_now().time_since_epoch() / 1ms;
   Json answer = ask(request).at(0);
   std::vector<Record> drafts;
   for (const Json& hex : answer.at("drafts")) drafts.push_back(shell::record_in(hex));
@@ -138,8 +136,10 @@ std::vector<Json> Signer::order(Json request) const {
       std::ranges::any_of(drafts, [](const Record& each) { return each.void_from.has_value(); });
   const std::vector<Record> known = voids ? known_records() : std::vector<Record>();
   for (const Record& draft : drafts) {
-    if (!was_asked_for(draft, request.at("command"), request.at("what"), known))
-      throw std::runtime_error("the router drafted another order than this, so nothing was signed");
+    if (!was_asked_for(draft, request, known, key_))
+      throw std::runtime_error(
+          "the router drafted another order than this, so nothing was signed; if it has bans from before "
+          "this key, run enrol first");
   }
   std::ranges::copy(joined_spans(known, key_), std::back_inserter(drafts));
   sign_and_send(std::move(drafts));

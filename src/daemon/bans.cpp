@@ -15,7 +15,7 @@ using records::RecordSet;
 constexpr size_t kMostBans = RecordSet::kMost[RecordSet::bans].records;
 static_assert(kMostBans <= bpf::kBans);
 
-void Bans::ban(Mac phone, const std::string& note) {
+void Bans::ban(Mac phone, const std::string& note, std::optional<records::Stamp> given) {
   if (phone.multicast()) throw std::invalid_argument(to_string(phone) + " is a multicast address");
   if (note.size() > records::kLongestNote)
     throw std::invalid_argument(fmt::format("a note has at most {} bytes", records::kLongestNote));
@@ -25,14 +25,14 @@ void Bans::ban(Mac phone, const std::string& note) {
     throw std::invalid_argument(
         fmt::format("{} phones are banned already, which is the most", notes_.size()));
   consult_wall_clock(records_);
-  records::ban(records_, phone, note);
+  records::ban(records_, phone, note, given);
   poll();
 }
 
-void Bans::lift(Mac phone) {
+void Bans::lift(Mac phone, std::optional<records::Stamp> given) {
   if (!notes_.contains(phone)) throw std::invalid_argument(to_string(phone) + " is not banned");
   consult_wall_clock(records_);
-  records::unban(records_, phone);
+  records::unban(records_, phone, given);
   poll();
 }
 

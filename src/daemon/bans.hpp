@@ -14,8 +14,8 @@ class Bans {
   }
 
   // These throw std::invalid_argument, with the reason.
-  void ban(Mac phone, const std::string& note);
-  void lift(Mac phone);
+  void ban(Mac phone, const std::string& note, std::optional<records::Stamp> given);
+  void lift(Mac phone, std::optional<records::Stamp> given);
 
   void poll();
   // Each with its note.

@@ -171,7 +171,8 @@ std::optional<Reply> OperatorCommands::on_request(const std::string& command, co
   if (command == "switch") return switch_all(request);
   if (command == "bans") return Reply{list_bans()};
   if (command == "ban") return ban(request);
-  if (command == "unban") return give_order(request, {}, [&] { bans_.lift(mac_in(request)); });
+  if (command == "unban")
+    return give_order(request, {}, [&] { bans_.lift(mac_in(request), signers_clock(request)); });
   if (command == "records") return records_once_caught_up(request);
   if (command == "signed") return take_signed_order(request);
   return admissions_.on_request(command, request);
@@ -205,7 +206,7 @@ Reply OperatorCommands::take_signed_order(const Json& request) {
 Reply OperatorCommands::ban(const Json& request) {
   const Mac phone = mac_in(request);
   return give_order(request, banned(phone) ? Json{{"already", true}} : Json(),
-                    [&] { bans_.ban(phone, request.value("note", "")); });
+                    [&] { bans_.ban(phone, request.value("note", ""), signers_clock(request)); });
 }
 
 Reply OperatorCommands::surveyed(bool links, std::function<Answer()> make) {

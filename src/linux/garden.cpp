@@ -42,8 +42,8 @@ void Garden::set_shut(bool shut) {
   if (std::exchange(shut_, shut) != shut) changed_.set();
 }
 
-void Garden::on_record(const records::Record& record) {
-  if (record.name.kind == records::Kind::admission) changed_.set(mix(record.name.subject) % kPhoneGroups);
+void Garden::on_dropped(const records::Name& name) {
+  if (name.kind == records::Kind::admission) changed_.set(mix(name.subject) % kPhoneGroups);
 }
 
 bool Garden::publish_end(uint32_t place, Mac phone) {

@@ -23,7 +23,8 @@ class Garden final : records::RecordSet::Watcher {
  private:
   static constexpr size_t kPhoneGroups = 1024;
 
-  void on_record(const records::Record& record) override;
+  void on_record(const records::Record& record) override { on_dropped(record.name); }
+  void on_dropped(const records::Name& name) override;
   // Says whether the phone is admitted now.
   bool publish_end(uint32_t place, Mac phone);
 

@@ -14,7 +14,7 @@ constexpr uint32_t kHasGiver = 4;
 constexpr uint32_t kHasPast = 8;
 constexpr int kFlagBits = 4;
 constexpr size_t kGiverBytes = 3;
-// The past begins with these.
+// The past begins with these, which are set only in files of 0.5.1.
 constexpr uint32_t kHasReplaced = 1;
 constexpr uint32_t kUndone = 2;
 // An order with no stamp beats all up to its version, whatever their era, and so must one that follows it.
@@ -35,7 +35,9 @@ AdmissionOrder::AdmissionOrder(const Record& from) : record(from) {
   if ((head & kHasPast) == 0) return;
   const uint32_t past = in.varint();
   undone = (past & kUndone) != 0;
-  if ((past & kHasReplaced) != 0) wire::get(in, replaced);
+  Replaced inside;
+  if ((past & kHasReplaced) != 0) wire::get(in, inside);
+  if (past != 0) replaced = inside;
   wire::get(in, followed);
   followed.resize(std::min(followed.size(), kMostFollowed));
 }
@@ -43,10 +45,9 @@ AdmissionOrder::AdmissionOrder(const Record& from) : record(from) {
 Record AdmissionOrder::put_together() const {
   Record whole = record;
   whole.ends = std::max(record.ends, until);
-  const uint32_t past = (replaced != Replaced() ? kHasReplaced : 0) | (undone ? kUndone : 0);
   const uint32_t flags = (Seconds(length) != kUsualAdmission ? kHasLength : 0) |
                          (era != Stamp::kTrue ? kHasEra : 0) | (giver != kUnknownGiver ? kHasGiver : 0) |
-                         (past != 0 || !followed.empty() ? kHasPast : 0);
+                         (followed.empty() ? 0 : kHasPast);
   Writer out;
   if (!stamped() && giver == kUnknownGiver) {
     if (whole.ends != until) out.varint(whole.ends - until);
@@ -57,13 +58,23 @@ Record AdmissionOrder::put_together() const {
   if ((flags & kHasLength) != 0) out.varint(length);
   if ((flags & kHasGiver) != 0) out.number(giver, kGiverBytes);
   if ((flags & kHasEra) != 0) out.varint(era);
-  if ((flags & kHasPast) != 0) {
-    out.varint(past);
-    if ((past & kHasReplaced) != 0) wire::put(out, replaced);
-    wire::put(out, followed);
-  }
+  if ((flags & kHasPast) != 0) wire::put(out.varint(0), followed);
   whole.value.assign(out.bytes().begin(), out.bytes().end());
   return whole;
+}
+
+std::vector<Record> AdmissionOrder::in_todays_form() const {
+  const Replaced inside = replaced.value_or(Replaced());
+  AdmissionOrder earlier = *this;
+  earlier.giver = inside.giver;
+  if (undone) return {earlier.put_together()};
+  if (inside.giver == kUnknownGiver) return {put_together()};
+  earlier.record.version = inside.version;
+  earlier.millisecond = std::min(inside.millisecond, kUnstamped);
+  earlier.until = inside.until;
+  earlier.length = 0;
+  earlier.followed.clear();
+  return {put_together(), earlier.put_together()};
 }
 
 Stamp AdmissionOrder::stamp() const {
@@ -110,28 +121,6 @@ void AdmissionOrder::follow(const AdmissionOrder& other) {
         std::ranges::count(followed, each.era, &Followed::era) == 0)
       followed.push_back(each);
   }
-}
-
-void AdmissionOrder::replace(const AdmissionOrder& loser) {
-  if (giver == kUnknownGiver) return;
-  // 0.5.0 ranks its orders by their records' ends.
-  const uint32_t turn =
-      loser.stamped() ? loser.millisecond : kUnstamped + std::min(loser.record.ends, UINT32_MAX - kUnstamped);
-  const Replaced other = loser.undone || loser.giver == giver
-                             ? loser.replaced
-                             : Replaced{loser.record.version, turn, loser.until, loser.giver};
-  if (other.giver == giver || other <= replaced) return;
-  replaced = other;
-  if (undone) until = replaced.until;
-}
-
-// A loser with no stamp may be the older file's copy of this giver's own order, which must not outlast its
-// revocation. It is surely not if it has the version of a replaced one that had no stamp either.
-void AdmissionOrder::overrule(const AdmissionOrder& loser) {
-  if (!stamped()) return;
-  if (loser.stamped()) follow(loser);
-  const bool replaced_unstamped = replaced.version == 0 || replaced.turn > kUnstamped;
-  if (loser.stamped() || (replaced_unstamped && loser.record.version == replaced.version)) replace(loser);
 }
 
 }  // namespace tidemesh::records

@@ -17,18 +17,19 @@ struct AdmissionOrder {
     auto operator<=>(const Followed&) const = default;
     auto fields() { return std::tie(version, era); }
   };
-  // The latest order of any other router's, for the day when this one's giver is revoked.
+  // Files of 0.5.1 have an overruled order inside the record of the one that overruled it.
   struct Replaced {
     uint32_t version = 0;
-    uint32_t turn = 0;  // among the orders of that version
+    uint32_t millisecond = 0;
     Second until = 0;
     uint32_t giver = kUnknownGiver;
-    auto operator<=>(const Replaced&) const = default;
-    auto fields() { return std::tie(version, turn, until, giver); }
+    auto fields() { return std::tie(version, millisecond, until, giver); }
   };
 
   explicit AdmissionOrder(const Record& from);
   Record put_together() const;
+  // For a record with `replaced`, those that take its place.
+  std::vector<Record> in_todays_form() const;
 
   bool stamped() const { return millisecond < kUnstamped; }
   Stamp stamp() const;
@@ -38,10 +39,6 @@ struct AdmissionOrder {
   // `lower` is below this one. False if that may be only because their clocks differed.
   bool surely_follows(const AdmissionOrder& lower) const;
   void follow(const AdmissionOrder& other);
-  // Keeps what would hold of the loser if this order's giver were revoked.
-  void replace(const AdmissionOrder& loser);
-  // Both of those, for a loser that comes to light later.
-  void overrule(const AdmissionOrder& loser);
 
   Record record;
   // 0 for an ending, which must hold even at a router whose clock is behind. The record may end later, since
@@ -52,8 +49,8 @@ struct AdmissionOrder {
   uint32_t length = kUsualAdmission.count();
   uint32_t giver = kUnknownGiver;
   std::vector<Followed> followed;  // the latest of each era, and the latest first
-  Replaced replaced;
-  bool undone = false;  // its giver was revoked, so it only carries `replaced` above that giver's orders
+  std::optional<Replaced> replaced;
+  bool undone = false;  // 0.5.1 had revoked its giver, so it only carries `replaced`
 };
 
 }  // namespace tidemesh::records

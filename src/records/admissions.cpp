@@ -22,8 +22,14 @@ Record put_after(const Order& loser, const Order& winner, const Stamp& stamp) {
   order.set_time(std::max(stamp.time, loser.stamp().time + 1ms));
   order.follow(winner);
   order.follow(loser);
-  order.replace(loser);
   return in_place_of(order, winner.record, loser.record);
+}
+
+// Its stamp shows how much of its length is left, by whichever clock its end was chosen.
+Duration shortfall(const RecordSet& records, const Order& order) {
+  const Duration age = records.order_clock().age_of(order.stamp());
+  if (!order.stamped() || order.until == 0 || age < -OrderClock::kSlack) return 0s;
+  return records.clock() - age + Seconds(order.length) - Seconds(order.until);
 }
 
 }  // namespace
@@ -31,16 +37,15 @@ Record put_after(const Order& loser, const Order& winner, const Stamp& stamp) {
 bool admit(RecordSet& records, Mac phone, Seconds length) {
   const std::optional<Record> found = records.find(admission_of(phone));
   if (!found && records.count(RecordSet::admissions) >= kMostAdmissions) return false;
-  Order order({.name = admission_of(phone), .ends = records.after(kOrderRemembered), .own = true});
+  Order order({.name = admission_of(phone), .ends = records.after(kOrderRemembered), .dated = true});
   order.until = length > 0s ? records.after(length) : 0;
   order.length = length.count();
-  order.giver = records.own_giver();
+  order.giver = records.givers().own();
   order.era = records.stamp().era;
   order.set_time(std::max(records.stamp().time, found ? Order(*found).stamp().time + 1ms : 1s));
   if (found) {
     const Order old(*found);
     order.follow(old);
-    order.replace(old);
     // An admission of any length may have been given beyond a split.
     if (order.until < old.until && records.long_kept() < kMostLongKept)
       order.record.ends = RecordSet::end_in_slot_of(found->ends, records.after(kLongestAdmission));
@@ -66,51 +71,33 @@ Record later_admission(const OrderClock& clock, const Record& held, const Record
     if (!comparable && !given_since && lower.until == 0) return put_after(higher, lower, {});
   }
   const Order before = higher;
-  higher.overrule(lower);
-  const bool as_it_is = higher.followed == before.followed && higher.replaced == before.replaced &&
-                        higher.record.ends >= lower.record.ends &&
+  if (higher.stamped() && lower.stamped()) higher.follow(lower);
+  const bool as_it_is = higher.followed == before.followed && higher.record.ends >= lower.record.ends &&
                         higher.record.rank() >= lower.record.rank();
   return as_it_is ? higher.record : in_place_of(higher, held, heard);
 }
 
-std::optional<Record> redated_admission(const RecordSet& records, const Record& admission, const Jump& jump) {
-  Order order(admission);
-  Duration move = jump.length;
-  const std::optional<Duration> given_at = records.order_clock().reading_at(order.stamp());
-  if (!admission.own) {
-    // Its stamp shows how much of its length is left, by whichever clock its end was chosen.
-    const Duration age = records.stamp().time - given_at.value_or(order.stamp().time);
-    if ((!jump.with_stamp && !given_at) || !order.stamped() || order.until == 0 || age < 0s)
-      return std::nullopt;
-    const Duration owed = records.clock() - age + Seconds(order.length) - Seconds(order.until);
-    if (owed < move - OrderClock::kSlack) move = owed;
-    if (move < kWorthRedating) return std::nullopt;
-  }
+bool is_dated(const RecordSet& records, const Record& record) {
+  const Order order(record);
+  return order.stamped() && records.order_clock().reading_at(order.stamp()) &&
+         std::chrono::abs(shortfall(records, order)) < kWorthRedating;
+}
+
+std::optional<Record> redated_order(const RecordSet& records, const Record& record, const Jump& jump) {
+  Order order(record);
+  const Duration owed = shortfall(records, order);
+  Duration move = owed < jump.last - OrderClock::kSlack ? owed : jump.last;
+  // No clock can show such an order to be older than this router knows it to be.
+  if (record.dated) move = std::max(move, jump.beyond_drift);
+  if (move < kWorthRedating) return std::nullopt;
   const auto seconds = static_cast<Second>(std::chrono::ceil<Seconds>(move).count());
+  if (record.ends > UINT32_MAX - seconds) return std::nullopt;
   order.record.ends += seconds;
   if (order.until != 0) order.until += seconds;
-  // The same goes for the order that it replaced, if that was still running.
-  if (Seconds(order.replaced.until) > records.clock() - jump.length) order.replaced.until += seconds;
   return order.put_together();
 }
 
-// Every router makes the same record of it.
-std::optional<Record> undone_admission(const Record& admission, const std::set<uint32_t>& revoked) {
-  if (!revoked.contains(giver_of(admission))) return std::nullopt;
-  Order order(admission);
-  if (revoked.contains(order.replaced.giver))
-    order.replaced = {.version = order.replaced.version, .turn = order.replaced.turn + 1};
-  order.undone = true;
-  order.until = order.replaced.until;
-  order.length = 0;
-  order.set_time(order.stamp().time + 1ms);
-  return in_place_of(order, admission, admission);
-}
-
-uint32_t giver_of(const Record& admission) {
-  const Order order(admission);
-  return order.undone ? order.replaced.giver : order.giver;
-}
+uint32_t giver_of(const Record& order) { return Order(order).giver; }
 
 bool is_long_kept(const Record& admission) {
   return Seconds(admission.ends - Order(admission).until) > kOrderRemembered;

@@ -13,8 +13,6 @@ inline constexpr Seconds kUsualAdmission = 24h;
 inline constexpr Seconds kOrderRemembered = 24h;
 // An order that ends or shortens an admission does so for kLongestAdmission, unless this many do already.
 inline constexpr size_t kMostLongKept = 32'768;
-// Stands for the router that gave an order of 0.5.0's.
-inline constexpr uint32_t kUnknownGiver = 0;
 // A shorter jump of the clock may be the drift of a long split, and is not worth sending records again.
 inline constexpr Duration kWorthRedating = 5s;
 
@@ -26,17 +24,17 @@ bool admit(RecordSet& records, Mac phone, Seconds length);
 // The later of two orders for one phone, in a record that outlasts and outranks the other.
 Record later_admission(const OrderClock& clock, const Record& held, const Record& heard);
 
+// It ends when it should, by an age that this router knows exactly.
+bool is_dated(const RecordSet& records, const Record& record);
 // Of the clock by which records end.
 struct Jump {
-  Duration length{};
-  bool with_stamp = false;  // the order clock was heard too
+  Duration last{};
+  Duration beyond_drift{};  // with the earlier ones that have moved nothing yet
 };
 // The record as it should be after the jump, if it was dated by a clock that was behind.
-std::optional<Record> redated_admission(const RecordSet& records, const Record& admission, const Jump& jump);
+std::optional<Record> redated_order(const RecordSet& records, const Record& record, const Jump& jump);
 
-// If a revoked router gave the order, one that puts back what another had given before it.
-std::optional<Record> undone_admission(const Record& admission, const std::set<uint32_t>& revoked);
-uint32_t giver_of(const Record& admission);
+uint32_t giver_of(const Record& order);
 bool is_long_kept(const Record& admission);
 
 // In the past if the phone is not admitted.

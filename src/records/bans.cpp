@@ -1,5 +1,6 @@
 #include "records/bans.hpp"
 
+#include "records/signing.hpp"
 #include "records/values.hpp"
 
 namespace tidemesh::records {
@@ -10,6 +11,13 @@ Name pardon_of(Mac phone, const Stamp& stamp) { return {Kind::pardon, phone.numb
 
 // A pardon's value is its time in so many bytes, the highest first, so that the later has the higher rank.
 constexpr size_t kTimeBytes = 6;
+
+Record pardon_at(Mac phone, const Stamp& stamp) {
+  const Buffer time = Writer().number(stamp.time / 1ms, kTimeBytes).take();
+  return {.name = pardon_of(phone, stamp),
+          .version = static_cast<uint32_t>(stamp.time / 1s),
+          .value = {time.begin(), time.end()}};
+}
 
 Stamp stamp_of(const Record& pardon) {
   const Buffer value(pardon.value.begin(), pardon.value.end());
@@ -49,8 +57,8 @@ void make_void(RecordSet& records, const Name& name) {
 
 }  // namespace
 
-void ban(RecordSet& records, Mac phone, const std::string& note) {
-  Ban fresh{phone, note, records.stamp()};
+void ban(RecordSet& records, Mac phone, const std::string& note, std::optional<Stamp> given) {
+  Ban fresh{phone, note, given.value_or(records.stamp())};
   if (const std::optional<Record> pardon = records.find(pardon_of(phone, fresh.given)))
     fresh.given.time = std::max(fresh.given.time, stamp_of(*pardon).time);
   auto earlier = all_bans(records);
@@ -62,17 +70,30 @@ void ban(RecordSet& records, Mac phone, const std::string& note) {
   for (size_t i = 0; i + 1 < earlier.size(); ++i) make_void(records, earlier[i].first.name);
 }
 
-void unban(RecordSet& records, Mac phone) {
+void unban(RecordSet& records, Mac phone, std::optional<Stamp> given) {
   for (const auto& [record, ban] : all_bans(records)) {
     if (ban.phone == phone || pardoned(records, ban)) make_void(records, record.name);
   }
-  const Stamp now = records.stamp();
-  if (now.era == Stamp::kInterrupted) return;
-  const Buffer time = Writer().number(now.time / 1ms, kTimeBytes).take();
-  Record pardon{.name = pardon_of(phone, now),
-                .version = static_cast<uint32_t>(now.time / 1s),
-                .value = {time.begin(), time.end()}};
-  if (records.is_news(pardon)) records.merge(pardon);
+  const Stamp now = given.value_or(records.stamp());
+  const Record pardon = pardon_at(phone, now);
+  if (now.era != Stamp::kInterrupted && records.is_news(pardon)) records.merge(pardon);
+}
+
+bool was_asked_for(const Record& draft, const BanRequest& request, const std::vector<Record>& known,
+                   const PublicKey& signer) {
+  const auto signed_one = [&](const Name& name) {
+    const auto found = std::ranges::find(known, name, &Record::name);
+    return found != known.end() && signed_by(signer, *found) ? std::optional(*found) : std::nullopt;
+  };
+  if (draft.name.kind != Kind::ban || draft.expires())
+    return request.lifts && draft == pardon_at(request.phone, request.given);
+  if (!draft.void_from) return !request.lifts && value_of<Ban>(draft).phone == request.phone;
+  const std::optional<Record> voided = signed_one(draft.name);
+  if (!voided || draft.void_from != draft.name.number) return false;
+  const Ban ban = value_of<Ban>(*voided);
+  if (ban.phone == request.phone) return true;
+  const std::optional<Record> pardon = signed_one(pardon_of(ban.phone, ban.given));
+  return pardon && stamp_of(*pardon).surely_after(ban.given);
 }
 
 void void_pardoned_bans(RecordSet& records) {

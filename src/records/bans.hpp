@@ -19,8 +19,20 @@ struct Ban {
   auto fields() { return std::tie(phone, note, given); }
 };
 
-void ban(RecordSet& records, Mac phone, const std::string& note);
-void unban(RecordSet& records, Mac phone);
+// These go by the district's clock, unless they are `given` by the operator's.
+void ban(RecordSet& records, Mac phone, const std::string& note, std::optional<Stamp> given = {});
+void unban(RecordSet& records, Mac phone, std::optional<Stamp> given = {});
+
+// What tidemeshctl has asked a router to draft.
+struct BanRequest {
+  Mac phone;
+  bool lifts = false;
+  Stamp given;
+};
+// The router may be hostile, so of the records that it says are `known`, only the signed ones count.
+bool was_asked_for(const Record& draft, const BanRequest& request, const std::vector<Record>& known,
+                   const PublicKey& signer);
+
 // For the day when the pardon is forgotten. An unban does this too, but not for a pardon of another era's.
 void void_pardoned_bans(RecordSet& records);
 // Each with its latest note.

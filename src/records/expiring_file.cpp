@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "core/messages.hpp"
-#include "records/members.hpp"
 #include "store/log.hpp"
 
 // The file is framed as the store's is. Each entry is a reading of the clock, and then packed records.
@@ -31,7 +30,8 @@ struct Clocks {
   Stamp stamp;
   uint32_t boot = 0;
   Duration uptime{};
-  auto fields() { return std::tie(stamp, boot, uptime); }
+  std::vector<OtherEra> eras;
+  auto fields() { return std::tie(stamp, boot, uptime, eras); }
 };
 
 OutsideTime outside_time(const Context& context) {
@@ -45,8 +45,9 @@ void write_clocks(Writer& file, const RecordSet& records) {
   const Duration ago = records.clock() % 1s;
   const Duration time = std::max(std::chrono::floor<std::chrono::milliseconds>(stamp.time - ago), 1ms);
   Writer entry;
-  wire::put(entry.u32(records.clock() / 1s).put(kClocksMark),
-            Clocks{{time, stamp.era}, outside.boot, outside.uptime - ago});
+  wire::put(
+      entry.u32(records.clock() / 1s).put(kClocksMark),
+      Clocks{{time, stamp.era}, outside.boot, outside.uptime - ago, records.order_clock().other_eras()});
   store::write_entry(file, entry.bytes());
 }
 
@@ -124,23 +125,25 @@ uint32_t ExpiringFile::load_clocks(RecordSet& records, Bytes file) {
       now.boot != 0 && now.boot == saved.boot && now.uptime - saved.uptime >= latest - saved_at;
   const Duration passed = ran_on ? now.uptime - saved.uptime : latest - saved_at;
   const uint32_t era = ran_on ? saved.stamp.era : Stamp::kInterrupted;
-  records.hear_clock(saved_at > 0s ? saved_at + passed : latest, {saved.stamp.time + passed, era});
+  for (OtherEra& other : saved.eras) other.exact = other.exact && ran_on;
+  saved.eras.push_back({.era = saved.stamp.era, .noted = UINT32_MAX});
+  records.hear_clock(saved_at > 0s ? saved_at + passed : latest, {saved.stamp.time + passed, era},
+                     saved.eras);
   return era;
 }
 
 void ExpiringFile::load(Bytes file) {
   saved_era_ = load_clocks(records_, file);
+  saved_others_ = records_.order_clock().other_eras();
   const std::vector<Bytes> entries = store::read(file).entries;
-  records_.undo_revoked_after([&] {
-    loading_ = true;
-    for (const Bytes entry : entries) {
-      const Bytes packed = records_in(entry);
-      if (packed.empty()) continue;
-      records_.merge(packed);
-      has_records_ = true;
-    }
-    loading_ = false;
-  });
+  loading_ = true;
+  for (const Bytes entry : entries) {
+    const Bytes packed = records_in(entry);
+    if (packed.empty()) continue;
+    records_.merge(packed);
+    has_records_ = true;
+  }
+  loading_ = false;
 }
 
 void ExpiringFile::on_found(Bytes file) {
@@ -149,7 +152,6 @@ void ExpiringFile::on_found(Bytes file) {
 }
 
 void ExpiringFile::on_record(const Record& record) {
-  if (record.name.kind == Kind::member && member_in(record).revoked) hurry();  // for what that undoes
   if (!record.expires() || loading_ || replace_) return;
   fresh_.push_back(record);
   unsaved_.push_back(mix(record.name.subject));
@@ -183,8 +185,11 @@ std::optional<ExpiringFile::Write> ExpiringFile::next_write() {
   const Time now = context_.now;
   const size_t count = records_.expiring();
   const bool clock_due = now - written_ >= (std::exchange(hurried_, false) ? 1s : kClockSavedEvery);
-  const bool new_era = std::exchange(saved_era_, records_.stamp().era) != records_.stamp().era;
-  if (!has_unwritten() && !(has_records_ && clock_due) && !new_era) return std::nullopt;
+  const std::vector<OtherEra>& others = records_.order_clock().other_eras();
+  const bool new_eras = saved_era_ != records_.stamp().era || saved_others_ != others;
+  if (!has_unwritten() && !(has_records_ && clock_due) && !new_eras) return std::nullopt;
+  saved_era_ = records_.stamp().era;
+  saved_others_ = others;
   ration_.try_spend(now);
   written_ = now;
   has_records_ = count > 0;

@@ -9,7 +9,7 @@ namespace tidemesh::records {
 // so changes are appended, and writes are rationed to spare the flash.
 class ExpiringFile final : RecordSet::Watcher {
  public:
-  static constexpr size_t kLargest = 64 << 20;  // as much as a daemon reads
+  static constexpr size_t kLargest = 96 << 20;  // as much as a daemon reads
 
   struct Write {
     Buffer bytes;
@@ -50,6 +50,7 @@ class ExpiringFile final : RecordSet::Watcher {
   size_t size_;                               // of the file
   size_t record_bytes_ = 0;                   // on average, when it was last replaced
   uint32_t saved_era_ = Stamp::kInterrupted;  // that a daemon would resume, in this boot
+  std::vector<OtherEra> saved_others_;
   bool has_records_ = false;
   bool loading_ = false;
   bool replace_ = false;

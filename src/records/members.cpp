@@ -39,7 +39,9 @@ Buffer binding(uint32_t router, uint32_t version) { return Writer().u32(router).
 struct Extent {
   uint32_t copies = 0;
   std::string revoked;  // as hash_of_ids gives them
-  auto fields() { return std::tie(copies, revoked); }
+  // Earlier releases left admissions in unknown names alone, and their files must open whole.
+  bool ends_strangers_orders = false;
+  auto fields() { return std::tie(copies, revoked, ends_strangers_orders); }
 };
 
 std::optional<Extent> extent_of(const Record& change) {
@@ -59,11 +61,6 @@ bool fits(const Record& sealed, const Record& change) {
 }
 
 }  // namespace
-
-uint32_t giver_id(uint32_t router, uint8_t recoveries) {
-  constexpr uint32_t kStep = 0x9e'3779;  // far from the ids of one batch of routers
-  return (router + recoveries * kStep) & 0xff'ffff;
-}
 
 Record member_record(uint32_t router, const Member& member, uint32_t version) {
   return {.name = {Kind::member, router},
@@ -101,7 +98,11 @@ std::optional<std::set<uint32_t>> listed_borders(const RecordSet& records) {
 Record key_change_record(const DistrictKey& key, uint32_t copies, const std::set<uint32_t>& revoked) {
   return {.name = kKeyChange,
           .version = key.version,
-          .value = hash_of(key.key) + to_value(Extent{copies, hash_of_ids(revoked)})};
+          .value = hash_of(key.key) + to_value(Extent{copies, hash_of_ids(revoked), true})};
+}
+
+bool ends_strangers_orders(const Record& change) {
+  return extent_of(change).value_or(Extent()).ends_strangers_orders;
 }
 
 bool is_latest_key(const RecordSet& records, const Key& key) {

@@ -15,9 +15,6 @@ struct Member {
   uint8_t recoveries = 0;  // how often it has been enrolled again after a revocation
 };
 
-// What a router's admissions name as their giver. It changes at each recovery, so that the thief's stay void.
-uint32_t giver_id(uint32_t router, uint8_t recoveries);
-
 Record member_record(uint32_t router, const Member& member, uint32_t version);
 Member member_in(const Record& record);
 std::optional<Member> find_member(const RecordSet& records, uint32_t router);
@@ -35,6 +32,8 @@ struct DistrictKey {
 
 // It tells how many copies were sealed, and who had been revoked by then.
 Record key_change_record(const DistrictKey& key, uint32_t copies, const std::set<uint32_t>& revoked);
+// From that change on, only members' admissions count.
+bool ends_strangers_orders(const Record& change);
 bool is_latest_key(const RecordSet& records, const Key& key);
 // The one of those keys that is, by the word of this router's operator.
 std::optional<DistrictKey> latest_key_among(const RecordSet& records, const std::vector<Key>& keys);

@@ -21,10 +21,13 @@ void OrderClock::advance_to(Duration time) {
 
 std::optional<Duration> OrderClock::reading_at(const Stamp& stamp) const {
   if (stamp.era == era_ && era_ != Stamp::kInterrupted) return stamp.time;
-  for (const auto& [era, lag] : lags_) {
-    if (era == stamp.era) return stamp.time + lag;
-  }
-  return std::nullopt;
+  const auto other = std::ranges::find(others_, stamp.era, &OtherEra::era);
+  return other != others_.end() && other->exact ? std::optional(stamp.time + other->lag) : std::nullopt;
+}
+
+Duration OrderClock::age_of(const Stamp& stamp) const {
+  const auto other = std::ranges::find(others_, stamp.era, &OtherEra::era);
+  return now().time - stamp.time - (other == others_.end() ? 0s : other->lag);
 }
 
 void OrderClock::on_order(const Stamp& stamp) {
@@ -33,20 +36,26 @@ void OrderClock::on_order(const Stamp& stamp) {
 
 // `lead` is that era's over the present one.
 void OrderClock::enter(uint32_t era, Duration lead) {
-  if (era == era_) return;
+  if (era == era_ && era != Stamp::kInterrupted) return;
   if (lead <= kSlack) lead = 0s;
-  std::erase_if(lags_, [era](const auto& each) { return each.first == era; });
-  for (auto& [other, lag] : lags_) lag += lead;
-  note_other(std::exchange(era_, era), lead);
+  std::erase_if(others_, [era](const OtherEra& each) { return each.era == era; });
+  for (OtherEra& other : others_) other.lag += lead;
+  note({std::exchange(era_, era), lead, second(), true});
 }
 
-void OrderClock::note_other(uint32_t era, Duration lag) {
-  if (era == Stamp::kInterrupted || reading_at({.era = era})) return;
-  if (lags_.size() == kMostOtherEras) {
-    lags_.erase(lags_.begin());
-    last_undated_ = context_.now;
+void OrderClock::note(OtherEra other) {
+  if (other.era == Stamp::kInterrupted || reading_at({.era = other.era})) return;
+  if (other.lag <= kSlack) other.lag = 0s;
+  if (const auto known = std::ranges::find(others_, other.era, &OtherEra::era); known != others_.end()) {
+    if (other.exact || other.lag < known->lag - kSlack) *known = other;
+    return;
   }
-  lags_.emplace_back(era, lag > kSlack ? lag : 0s);
+  others_.push_back(other);
+  if (others_.size() <= kMostOtherEras) return;
+  const auto oldest = std::ranges::min_element(
+      others_, {}, [](const OtherEra& each) { return std::pair(each.noted, each.era); });
+  if (oldest->exact) last_undated_ = context_.now;
+  others_.erase(oldest);
 }
 
 void OrderClock::consult(Duration wall, bool synchronised) {
@@ -62,19 +71,19 @@ void OrderClock::consult(Duration wall, bool synchronised) {
   }
 }
 
-void OrderClock::hear(const Stamp& reading) {
+void OrderClock::hear(const Stamp& reading, std::span<const OtherEra> others) {
   if (!reading.known() || reading.time >= kLastReading) return;
   const Duration lead = reading.time - now().time;
+  advance_to(reading.time);
   if (lead > kSlack || (lead >= -kSlack && reading.era > era_)) {
     enter(reading.era, lead);
   } else {
-    note_other(reading.era, -lead);
+    note({reading.era, -lead, second(), true});
   }
-  advance_to(reading.time);
-}
-
-void OrderClock::make_up(Duration lost) {
-  if (epoch_ && era_ == Stamp::kInterrupted) *epoch_ -= lost;
+  for (const OtherEra& other : others) {
+    const Duration lag = std::min(other.lag, reading.time) + now().time - reading.time;
+    note({other.era, lag, std::min(other.noted, second()), other.exact});
+  }
 }
 
 }  // namespace tidemesh::records

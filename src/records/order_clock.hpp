@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "core/context.hpp"
 
 namespace tidemesh::records {
@@ -21,6 +23,17 @@ struct Stamp {
   auto fields() { return std::tie(time, era); }
 };
 
+// An era that the clock is not in. Routers save these and tell each other, so that its orders keep an age.
+struct OtherEra {
+  uint32_t era = 0;
+  Duration lag{};      // the most by which its clock is behind
+  uint32_t noted = 0;  // the second, so that all routers forget the same one first
+  bool exact = false;  // there has been no blackout since some router met that clock
+
+  auto fields() { return std::tie(era, lag, noted, exact); }
+  bool operator==(const OtherEra&) const = default;
+};
+
 // The clock by which orders are stamped. It is set from a wall clock once, and then runs with each router's
 // uptime and jumps to any later reading that is heard. So the two sides of a split stamp alike, whatever
 // their wall clocks say.
@@ -34,27 +47,30 @@ class OrderClock {
   Stamp now() const;
   // What this clock would have read at that stamp. Nothing if it has never met a clock of that era.
   std::optional<Duration> reading_at(const Stamp& stamp) const;
+  // The time that is known to have passed since. For an unknown era, that goes by the wall clocks.
+  Duration age_of(const Stamp& stamp) const;
+  const std::vector<OtherEra>& other_eras() const { return others_; }
   // An order with that stamp has come. If its era is unknown, that is all that dates it.
   void on_order(const Stamp& stamp);
   // Each such order had come by this reading.
   Duration last_undated() const { return now().time - (context_.now - last_undated_); }
   // Before each order. `wall` is the time since 1970, and `synchronised` says that a time server gave it.
   void consult(Duration wall, bool synchronised);
-  void hear(const Stamp& reading);
-  // At least that long has passed while this router was off.
-  void make_up(Duration lost);
+  // Another clock's reading, and the eras that it knows.
+  void hear(const Stamp& reading, std::span<const OtherEra> others = {});
 
  private:
-  static constexpr size_t kMostOtherEras = 16;
+  static constexpr size_t kMostOtherEras = 12;  // so many fit in an entry of a file
 
   void advance_to(Duration time);
   void enter(uint32_t era, Duration lead);
-  void note_other(uint32_t era, Duration lag);
+  void note(OtherEra other);
+  uint32_t second() const { return now().time / 1s; }
 
   Context& context_;
   std::optional<Time> epoch_;
   uint32_t era_ = Stamp::kInterrupted;
-  std::vector<std::pair<uint32_t, Duration>> lags_;  // of other eras' clocks behind this one, the latest last
+  std::vector<OtherEra> others_;
   Time last_undated_ = context_.now;
 };
 

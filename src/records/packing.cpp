@@ -7,7 +7,7 @@ namespace {
 
 // A record starts with a number that holds these, below the step from the last subject.
 constexpr uint64_t kHasFields = 1;  // all of them if there is no step, and else a version and a value
-constexpr uint64_t kOwn = 2;
+constexpr uint64_t kDated = 2;
 constexpr int kFlagBits = 2;
 constexpr unsigned kLongestNumber = 10;
 
@@ -46,19 +46,19 @@ void get_brief(Reader& in, std::string& value) {
 void pack(Writer& out, Preceding& preceding, const Record& record) {
   const Name& name = record.name;
   const uint64_t step = name.subject - preceding.subject;
-  const uint64_t own = record.own ? kOwn : 0;
+  const uint64_t dated = record.dated ? kDated : 0;
   const uint32_t later = record.ends - preceding.ends;
   const bool follows =
       name.kind == preceding.kind && step >> (64 - kFlagBits) == 0 && !has_rare_fields(record);
   if (follows && record.version == 0 && record.value.empty()) {
-    out.long_varint(step << kFlagBits | own);
+    out.long_varint(step << kFlagBits | dated);
   } else if (follows && step != 0) {
     // What was ordered so much later mostly ends as much later.
-    out.long_varint(step << kFlagBits | own | kHasFields)
+    out.long_varint(step << kFlagBits | dated | kHasFields)
         .varint(zigzag(record.version - preceding.version - later));
     put_brief(out, record.value, preceding.value);
   } else {
-    out.u8(kHasFields | own).u8(static_cast<uint8_t>(name.kind)).long_varint(name.subject);
+    out.u8(kHasFields | dated).u8(static_cast<uint8_t>(name.kind)).long_varint(name.subject);
     out.varint(name.number).varint(record.version);
     wire::put(out, record.void_from);
     wire::put(out, record.value);
@@ -71,7 +71,7 @@ void pack(Writer& out, Preceding& preceding, const Record& record) {
 const Record* Unpacker::next() {
   if (in_.empty()) return nullptr;
   const uint64_t start = in_.long_varint(kLongestNumber);
-  record_.own = (start & kOwn) != 0;
+  record_.dated = (start & kDated) != 0;
   record_.void_from.reset();
   const uint64_t step = start >> kFlagBits;
   const bool brief = (start & kHasFields) != 0 && step != 0;

@@ -23,7 +23,8 @@ enum class Kind : uint8_t {
   key_change,
   pardon,
   exposed_key,  // only in the files of earlier releases
-  admission = 128
+  admission = 128,
+  overruled  // an order of admission that lost to another router's, for the day when that one is revoked
 };
 
 struct Name {
@@ -50,12 +51,13 @@ struct Record {
   std::optional<uint32_t> void_from;
   std::string value;
   std::string signature;  // the operator's
-  bool own = false;       // this daemon chose its end; not a part of the record for any other
+  bool dated = false;     // this daemon has known its true age; not a part of the record for any other
 
   bool expires() const { return ends != 0; }
   // It is kept only so that an old disk cannot bring back what it replaced.
   bool withdrawn() const { return !expires() && value.empty(); }
   bool is_admission() const { return name.kind == Kind::admission && expires(); }
+  bool is_admission_order() const { return is_admission() || (name.kind == Kind::overruled && expires()); }
   bool well_formed() const {
     return value.size() <= kLongestValue && signature.size() <= kLongestSignature &&
            (!void_from || (*void_from <= name.number && withdrawn()));

@@ -6,7 +6,6 @@
 
 #include "core/sealed.hpp"
 #include "records/admission_order.hpp"
-#include "records/members.hpp"
 #include "records/signing.hpp"
 
 namespace tidemesh::records {
@@ -35,6 +34,8 @@ RecordSet::Share share_of(const Record& record) {
       return record.expires() ? RecordSet::unknown : RecordSet::pardons;
     case Kind::admission:
       return RecordSet::admissions;
+    case Kind::overruled:
+      return RecordSet::overruled;
   }
   return RecordSet::unknown;
 }
@@ -53,7 +54,7 @@ bool covers_as_signed(const Record& wide, const Record& narrow) {
 
 // A CRC is linear, so the changes of two records could cancel if it were not mixed.
 uint32_t fingerprint(Record record) {
-  record.own = false;
+  record.dated = false;
   return mix(mix(record.name.subject) + checksum(pack_alone(record)));
 }
 
@@ -69,16 +70,32 @@ Second RecordSet::end_in_slot_of(Second like, Second earliest) {
 }
 
 // The jump is time for which all of this fragment was off, so what was ordered here since is dated too early.
-void RecordSet::hear_clock(Duration reading, const Stamp& stamp) {
-  const Jump jump{.length = reading - clock(), .with_stamp = stamp.known()};
-  order_clock_.hear(stamp);
-  if (jump.length > 0s && reading < kLastReading) {
+void RecordSet::hear_clock(Duration reading, const Stamp& stamp, std::span<const OtherEra> eras) {
+  const Duration jump = reading - clock();
+  if (reading >= kLastReading || (jump > 0s && !jumps_.allows(context_.now, clock() / 1s, reading / 1s)))
+    return;
+  order_clock_.hear(stamp, eras);
+  if (jump > 0s) {
     epoch_ = context_.now - reading;
-    if (!stamp.known()) order_clock_.make_up(jump.length);
-    if (jump.length >= kWorthRedating)
-      amend_admissions([&](const Record& each) { return redated_admission(*this, each, jump); });
+    if (!drift_.try_spend(context_.now, jump / 1.0s)) beyond_drift_ += jump;
+    if (std::max(jump, beyond_drift_) >= kWorthRedating) redate_orders(jump);
   }
   poll();
+}
+
+void RecordSet::redate_orders(Duration last_jump) {
+  const Jump jump{last_jump, std::exchange(beyond_drift_, 0s)};
+  records_.revise(UINT32_MAX, [&](Record& record) {
+    if (!record.is_admission_order()) return true;
+    if (const std::optional<Record> moved = redated_order(*this, record, jump)) {
+      account(record, -1);
+      record = *moved;
+      account(record, 1);
+      for (Watcher* watcher : watchers_) watcher->on_record(record);
+    }
+    record.dated = record.dated || is_dated(*this, record);
+    return true;
+  });
 }
 
 Second RecordSet::after(Seconds length) {
@@ -129,7 +146,7 @@ bool RecordSet::is_news(const Record& record) const { return beats(record, find(
 
 // A signature is slow to check, and each neighbour sends the same record.
 bool RecordSet::hear(Record record) {
-  record.own = false;
+  record.dated = false;
   const std::optional<PublicKey>& signer = context_.settings.operator_key;
   // Or `enrol` would later sign settings that any router had made up.
   const bool must_be_signed = signer ? needs_signature(record) : record.name.kind == Kind::settings;
@@ -147,6 +164,7 @@ bool RecordSet::merge(const Record& record) {
     return true;
   }
   if (!record.well_formed() || (record.expires() && record.ends <= horizon_)) return false;
+  if (record.is_admission_order()) return take_order(record);
   return record.void_from ? take_span(record) : take(record);
 }
 
@@ -156,14 +174,35 @@ bool RecordSet::merge(Bytes packed) {
   return in.ok();
 }
 
-bool RecordSet::take(Record record) {
-  const std::optional<Record> old = find(record.name);
-  // Its holder undoes it on hearing of the revocation, unless the giver has been enrolled again.
-  if (record.is_admission() && !revoked_.empty() && revoked_.contains(giver_of(record))) {
+// An overruled order is also tried as its phone's admission, since what beat it may be void here.
+bool RecordSet::take_order(Record order) {
+  const AdmissionOrder parts(order);
+  bool news = false;
+  if (parts.replaced) {
+    for (const Record& each : parts.in_todays_form()) news |= take_order(each);
+    return news;
+  }
+  if (!counts(parts.giver)) {
     ++refusals_;
     return false;
   }
-  if (old && record.is_admission() && old->is_admission())
+  const auto take_overruled = [this](Record loser) {
+    loser.name = {Kind::overruled, loser.name.subject, giver_of(loser)};
+    return loser.name.number != kUnknownGiver && take(loser);
+  };
+  if (order.name.kind == Kind::overruled) {
+    news = take_overruled(order);
+    order.name = {Kind::admission, order.name.subject};
+  }
+  const std::optional<Record> old = find(order.name);
+  if (old && old->is_admission() && giver_of(*old) != parts.giver)
+    take_overruled(giver_of(later_admission(order_clock_, *old, order)) == parts.giver ? *old : order);
+  return take(order) || news;
+}
+
+bool RecordSet::take(Record record) {
+  const std::optional<Record> old = find(record.name);
+  if (old && record.is_admission_order() && old->is_admission_order())
     record = later_admission(order_clock_, *old, record);
   if (!beats(record, old)) return false;
   const Share share = share_of(record);
@@ -171,15 +210,21 @@ bool RecordSet::take(Record record) {
   if (old && share_of(*old) == share) others = {others.records - 1, others.bytes - bytes_of(*old)};
   if (!forgets_oldest(record) &&
       (others.records >= kMost[share].records || others.bytes + bytes_of(record) > kMost[share].bytes)) {
-    constexpr std::array kNames{
-        "", "switches", "bans", "admissions", "enrolled routers", "", "records of a later release"};
+    constexpr std::array kNames{"",
+                                "switches",
+                                "bans",
+                                "admissions",
+                                "enrolled routers",
+                                "",
+                                "overruled admissions",
+                                "records of a later release"};
     ++refusals_;
     context_.problem("records.full", fmt::format("this router has no room for more {}", kNames[share]));
     return false;
   }
   if (old) remove(*old);
   if (!keep(record, old.has_value())) return false;
-  if (record.name.kind == Kind::member) on_member(record);
+  if (givers_.on_record(record)) drop_void_orders();
   return true;
 }
 
@@ -230,51 +275,33 @@ bool RecordSet::keep(Record record, bool replaces) {
     const AdmissionOrder order(record);
     if (order.stamped()) order_clock_.on_order(order.stamp());
   }
-  records_.put(record);
+  Record kept = record;
+  kept.dated = record.dated || (record.is_admission_order() && is_dated(*this, record));
+  records_.put(kept);
   account(record, 1);
   for (Watcher* watcher : watchers_) watcher->on_record(record);
   return true;
 }
 
-void RecordSet::on_member(const Record& member) {
-  const auto router = static_cast<uint32_t>(member.name.subject);
-  if (member.name != Name{Kind::member, router} || member.expires()) return;
-  const Member listed = member_in(member);
-  const uint32_t giver = giver_id(router, listed.recoveries);
-  if (router == context_.id.hardware()) own_giver_ = giver;
-  const std::set<uint32_t> before = revoked_;
-  for (uint8_t earlier = 0; earlier < listed.recoveries; ++earlier)
-    revoked_.insert(giver_id(router, earlier));
-  if (listed.revoked && giver != own_giver_) {
-    revoked_.insert(giver);
-  } else {
-    revoked_.erase(giver);
-  }
-  revoked_.erase(kUnknownGiver);
-  if (!std::ranges::includes(before, revoked_)) undo_revoked();
-}
-
-void RecordSet::undo_revoked_after(const std::function<void()>& load) {
-  std::set<uint32_t> revoked = std::exchange(revoked_, {});
-  load();
-  revoked_.merge(revoked);
-  if (!revoked_.empty()) undo_revoked();
-}
-
-void RecordSet::undo_revoked() {
-  amend_admissions([this](const Record& each) { return undone_admission(each, revoked_); });
-}
-
-void RecordSet::amend_admissions(const std::function<std::optional<Record>(const Record&)>& amended) {
-  records_.revise(UINT32_MAX, [&](Record& record) {
-    const std::optional<Record> next = record.is_admission() ? amended(record) : std::nullopt;
-    if (!next || next->ends < record.ends) return true;
+// Every router does this for itself.
+void RecordSet::drop_void_orders() {
+  std::vector<uint64_t> phones;
+  records_.revise(UINT32_MAX, [&](const Record& record) {
+    if (!record.is_admission_order() || counts(giver_of(record))) return true;
     account(record, -1);
-    record = *next;
-    account(record, 1);
-    for (Watcher* watcher : watchers_) watcher->on_record(record);
-    return true;
+    if (record.is_admission()) phones.push_back(record.name.subject);
+    for (Watcher* watcher : watchers_) watcher->on_dropped(record.name);
+    return false;
   });
+  for (const uint64_t phone : phones) {
+    std::vector<Record> overruled_orders;
+    scan({Kind::overruled, phone}, [&](const Record& record) {
+      const bool its = record.name.kind == Kind::overruled && record.name.subject == phone;
+      if (its && record.expires()) overruled_orders.push_back(record);
+      return its;
+    });
+    for (const Record& order : overruled_orders) take_order(order);
+  }
 }
 
 void RecordSet::remove(const Record& record) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "base/jump_limit.hpp"
+#include "records/givers.hpp"
 #include "records/order_clock.hpp"
 #include "records/packed_records.hpp"
 
@@ -18,6 +20,8 @@ class RecordSet {
     virtual ~Watcher() { std::erase(watched_.watchers_, this); }
     // It may read the set only if the record lasts, and never change it.
     virtual void on_record(const Record& record) = 0;
+    // Its giver has been revoked. The set must not be used.
+    virtual void on_dropped(const Name& /*name*/) {}
     virtual void on_relied_on(const Name& /*name*/) {}
 
    private:
@@ -25,7 +29,17 @@ class RecordSet {
   };
 
   // Each share has its own bounds, so that no use of records can crowd out another.
-  enum Share : uint8_t { withdrawn, switches, bans, admissions, members, pardons, unknown, share_count };
+  enum Share : uint8_t {
+    withdrawn,
+    switches,
+    bans,
+    admissions,
+    members,
+    pardons,
+    overruled,
+    unknown,
+    share_count
+  };
   struct Amount {
     size_t records = 0;
     size_t bytes = 0;  // of values and signatures
@@ -34,9 +48,10 @@ class RecordSet {
   static constexpr std::array<Amount, share_count> kMost{{{16384, 1 << 20},
                                                           {2048, 128 << 10},
                                                           {8192, 1280 << 10},
-                                                          {1'000'000, 32 << 20},
+                                                          {1'000'000, 24 << 20},
                                                           {32768, 5 << 20},
                                                           {1024, 128 << 10},
+                                                          {750'000, 12 << 20},
                                                           {8192, 512 << 10}}};
 
   // Two sets are compared slot by slot. Records that were made at about the same time end at about the same
@@ -54,8 +69,8 @@ class RecordSet {
   // is heard. So it is never ahead of the time that has really passed.
   Duration clock() const { return epoch_ ? context_.now - *epoch_ : 0s; }
   std::optional<Time> epoch() const { return epoch_; }
-  // `stamp` is what the order clock beside it read, if that is known.
-  void hear_clock(Duration reading, const Stamp& stamp = {});
+  // The rest is what the order clock beside it read, if that is known.
+  void hear_clock(Duration reading, const Stamp& stamp = {}, std::span<const OtherEra> eras = {});
   // The reading after that long, rounded up. It starts the clock.
   Second after(Seconds length);
   const OrderClock& order_clock() const { return order_clock_; }
@@ -65,8 +80,7 @@ class RecordSet {
 
   // One that no router has used or will use. Each run of a daemon has an id of its own, even on an old disk.
   Name new_name(Kind kind) { return {kind, context_.id.value, ++names_given_}; }
-  // As this router's admissions name it.
-  uint32_t own_giver() const { return own_giver_; }
+  const Givers& givers() const { return givers_; }
   // Higher than any that has been heard, and at least the second of the stamp.
   uint32_t next_version() const { return std::max<uint32_t>(highest_version_ + 1, stamp().time / 1s); }
   // A lasting record in place of any with that name. An empty value withdraws it.
@@ -80,9 +94,6 @@ class RecordSet {
   bool is_news(const Record& record) const;
   // Hears each. False if the bytes are malformed; the records before the fault are taken.
   bool merge(Bytes packed);
-  // A disk may be from before a revocation. So `load` may merge a revoked router's orders, which are then
-  // undone.
-  void undo_revoked_after(const std::function<void()>& load);
   // Rises with each record that is turned away, for its giver, or for want of a signature or of room.
   uint64_t refusals() const { return refusals_; }
   // This router's own phones need that record, so it must outlast a power cut.
@@ -111,11 +122,12 @@ class RecordSet {
  private:
   bool beats(const Record& record, const std::optional<Record>& old) const;
   bool take(Record record);
+  bool take_order(Record order);
   bool take_span(Record span);
   bool keep(Record record, bool replaces);
-  void on_member(const Record& member);
-  void undo_revoked();
-  void amend_admissions(const std::function<std::optional<Record>(const Record&)>& amended);
+  void drop_void_orders();
+  bool counts(uint32_t giver) const { return giver == givers_.own() || !givers_.is_void(giver); }
+  void redate_orders(Duration last_jump);
   void remove(const Record& record);
   void account(const Record& record, int sign);
 
@@ -125,12 +137,14 @@ class RecordSet {
   std::vector<Watcher*> watchers_;
   std::optional<std::vector<Record>> drafts_;
   std::optional<Time> epoch_;
-  Second horizon_ = 0;  // what ends by then has been forgotten
+  JumpLimit jumps_{1s};
+  TokenBucket drift_{1e-3, 60};  // the seconds of jumps that crystals and delays explain
+  Duration beyond_drift_{};      // the other jumps, until orders have been moved for them
+  Second horizon_ = 0;           // what ends by then has been forgotten
   std::array<Amount, share_count> used_{};
   size_t expiring_ = 0;
   size_t long_kept_ = 0;
-  std::set<uint32_t> revoked_;  // givers, at most 256 for each member
-  uint32_t own_giver_ = context_.id.hardware();
+  Givers givers_{context_.id.hardware()};
   std::map<Kind, size_t> lasting_counts_;
   uint32_t sum_ = 0;
   std::vector<uint32_t> slot_sums_;

@@ -39,7 +39,7 @@ Buffer pack_alone(const Record& record) {
 std::optional<Record> unpack_alone(Bytes packed) {
   Unpacker in(packed);
   const Record* record = in.next();
-  return record != nullptr && !record->own ? std::optional(*record) : std::nullopt;
+  return record != nullptr && !record->dated ? std::optional(*record) : std::nullopt;
 }
 
 }  // namespace tidemesh::records

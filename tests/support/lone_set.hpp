@@ -20,7 +20,7 @@ struct LoneSet {
   std::vector<records::Record> all() const {
     std::vector<records::Record> found;
     set.scan({}, [&](const records::Record& record) {
-      found.emplace_back(record).own = false;
+      found.emplace_back(record).dated = false;
       return true;
     });
     return found;

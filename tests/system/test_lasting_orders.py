@@ -38,6 +38,24 @@ def test_the_older_file_of_admissions_is_emptied_once_they_are_saved_anew(net: N
     assert admitted(router) == [VICTIM]
 
 
+def test_a_signed_unban_after_a_blackout_beats_an_earlier_ban_beyond_the_split(net: Network) -> None:
+    west, east = routers = net.line(2)
+    operator = Operator(west)
+    operator.start_and_enrol(net, *routers)
+    operator.signs("ban", NUISANCE)
+    wait_for("the ban", lambda: bans(east) == [NUISANCE])
+    net.links[0].cut()
+    operator.signs("ban", NUISANCE, "again")
+    operator.signs("ban", VICTIM)
+    east.kill()
+    begin_another_boot(east)
+    net.start(east)
+    operator.desk = east
+    operator.signs("unban", NUISANCE)
+    net.links[0].mend()
+    wait_for("the merge", lambda: bans(west) == bans(east) == [VICTIM])
+
+
 def test_with_the_readmes_set_up_a_lamppost_can_neither_ban_nor_become_a_border(net: Network) -> None:
     readme = (Path(__file__).parents[2] / "README.md").read_text()
     steps = readme.split("## Running a router")[1].split("\n## ")[0]

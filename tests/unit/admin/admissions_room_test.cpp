@@ -7,21 +7,22 @@
 namespace tidemesh::test {
 namespace {
 
-// What the most admissions take if each is given by two routers in turn, with no time server.
-size_t bytes_when_full(Seconds length) {
+// Each is given by two routers in turn, with no time server.
+TEST(RoomForAdmissions, EveryPhoneCanBeAdmittedAgainAtAnotherRouter) {
+  using records::RecordSet;
   LoneSet holder;
   for (const uint32_t id : {0xff'fff0, 0xff'fff1}) {
     LoneSet giver(RouterId::first_of(id).value);
     giver.hear(holder);
     giver.set.consult_wall_clock(Seconds(1'800'000'000), false);
-    EXPECT_TRUE(admit(giver.set, visitor(1), length));
+    EXPECT_TRUE(admit(giver.set, visitor(1), 30 * 24h));
     holder.hear(giver);
   }
-  return holder.set.find(records::admission_of(visitor(1))).value().value.size() * records::kMostAdmissions;
-}
-
-TEST(RoomForAdmissions, EveryPhoneCanBeAdmittedAgainAtAnotherRouter) {
-  EXPECT_LE(bytes_when_full(30 * 24h), records::RecordSet::kMost[records::RecordSet::admissions].bytes);
+  const std::vector<records::Record> both = holder.all();
+  ASSERT_EQ(both.size(), 2U);
+  EXPECT_LE(both[0].value.size() * records::kMostAdmissions, RecordSet::kMost[RecordSet::admissions].bytes);
+  EXPECT_LE(both[1].value.size() * records::kMostAdmissions, RecordSet::kMost[RecordSet::overruled].bytes);
+  EXPECT_LE(records::kMostAdmissions, RecordSet::kMost[RecordSet::overruled].records);
 }
 
 TEST(RoomForAdmissions, TheFileOfAFullRouterStaysSmallEnoughToBeRead) {

@@ -135,6 +135,26 @@ TEST_F(Admissions, OneFromAfterAPowerCutKeepsItsLengthThroughARestartAndAMerge) 
   EXPECT_THAT(left(at(0), 2), about(5min - 20s));
 }
 
+TEST_F(Admissions, WithNoWallClockOnlyOneFromBetweenTwoBlackoutsIsMovedAtTheMerge) {
+  const auto order_with_no_clock = [this](size_t router, uint64_t number, Seconds length) {
+    at(router).consult_wall_clock(0s, false);
+    admit(at(router), visitor(number), length);
+  };
+  order_with_no_clock(0, 1, 1h);
+  split();
+  restart_east(10min);
+  order_with_no_clock(3, 2, 5min);
+  restart_east(0s);
+  const Buffer disk = ExpiringFile(at(0), {}).whole();
+  for (const size_t router : {0, 1}) {
+    net_.start(router);
+    const ExpiringFile loaded(at(router), disk);
+  }
+  merge();
+  EXPECT_THAT(left(at(0), 1), about(50min - 30s));
+  EXPECT_THAT(left(at(0), 2), about(5min - 20s));
+}
+
 TEST_F(Admissions, ASideThatLostPowerAndHasNoWallClockStillGivesTheLaterOrder) {
   order(at(0), 1, 1h);
   split();

@@ -235,5 +235,57 @@ TEST(BanRecords, SignedSpansAreJoinedAndKeepTheirSignatures) {
   for (const Record& record : desk.all()) ASSERT_TRUE(signed_by(public_key_of(secret), record));
 }
 
+// A desk whose orders are signed, and dated by the operator's clock.
+struct SignedBans : testing::Test {
+  static constexpr SecretKey kSecret{{1}};
+
+  static records::Stamp at(Duration time) { return {time, records::Stamp::kTrue}; }
+  static std::vector<Record> give(LoneSet& router, const records::BanRequest& request) {
+    std::vector<Record> drafts = router.set.draft([&] {
+      request.lifts ? unban(router.set, request.phone, request.given)
+                    : ban(router.set, request.phone, "", request.given);
+    });
+    for (const Record& draft : drafts) EXPECT_TRUE(signs(draft, request, router.set.lasting()));
+    for (const Record& draft : drafts) router.set.merge(signed_with(kSecret, draft));
+    return drafts;
+  }
+  static bool signs(const Record& draft, const records::BanRequest& request,
+                    const std::vector<Record>& known) {
+    return was_asked_for(draft, request, known, public_key_of(kSecret));
+  }
+
+  LoneSet west{1};
+  LoneSet east{3};
+};
+
+// No router may void a ban by itself there.
+TEST_F(SignedBans, OfABanAndAnUnbanBeyondASplitTheLaterWinsAfterABlackout) {
+  for (LoneSet* side : {&west, &east}) side->set.consult_wall_clock(24h, false);
+  give(west, {phone(1), false, at(1h)});
+  give(east, {phone(1), true, at(2h)});
+  give(east, {phone(2), true, at(3h)});
+  give(west, {phone(2), false, at(4h)});
+  east.hear(west);
+  EXPECT_THAT(banned_phones(east.set), ElementsAre(Pair(phone(2), "")));
+  EXPECT_EQ(give(east, {phone(2), true, at(5h)}).size(), 3U) << "both bans are voided";
+}
+
+TEST_F(SignedBans, AHostileRouterGetsNoOtherPhonesBanLifted) {
+  const Record other = give(west, {phone(2), false, at(1h)}).at(0);
+  const records::BanRequest request{phone(1), true, at(2h)};
+  const Record voiding{.name = other.name, .version = 9, .void_from = other.name.number};
+  EXPECT_FALSE(signs(voiding, request, west.set.lasting()));
+  EXPECT_FALSE(signs(voiding, request, {}));
+
+  Record made_up = signed_with(kSecret, other);
+  made_up.value = records::to_value(records::Ban{phone(1)});
+  EXPECT_FALSE(signs(voiding, request, {made_up}));
+
+  const Record pardon = give(east, {phone(2), true, at(2h)}).at(0);
+  EXPECT_FALSE(signs(voiding, request, {signed_with(kSecret, other), pardon}));
+  EXPECT_FALSE(signs(pardon, request, {}));
+  EXPECT_FALSE(signs(give(east, {phone(1), true, at(900h)}).at(0), request, {})) << "from the future";
+}
+
 }  // namespace
 }  // namespace tidemesh::test

@@ -19,9 +19,9 @@ int64_t minutes_left(const LoneSet& router, uint64_t number = 1) {
 bool admitted(const LoneSet& router) { return admitted_until(router.set, visitor(1)) > router.context.now; }
 
 void meet(LoneSet& one, LoneSet& other) {
-  const auto [clock, stamp] = std::pair(one.set.clock(), one.set.stamp());
-  one.set.hear_clock(other.set.clock(), other.set.stamp());
-  other.set.hear_clock(clock, stamp);
+  const auto [clock, order_clock] = std::pair(one.set.clock(), one.set.order_clock());
+  one.set.hear_clock(other.set.clock(), other.set.stamp(), other.set.order_clock().other_eras());
+  other.set.hear_clock(clock, order_clock.now(), order_clock.other_eras());
   for (int round = 0; round < 2; ++round) {
     one.hear(other);
     other.hear(one);
@@ -32,6 +32,13 @@ void meet(LoneSet& one, LoneSet& other) {
 void load(LoneSet& router, LoneSet& from) {
   load_notices_file(router.set, notices_file(from.set));
   const ExpiringFile loaded(router.set, ExpiringFile(from.set, {}).whole());
+}
+
+// As `tidemeshctl revoke` does it.
+void revoke(LoneSet& router, uint32_t thief, std::initializer_list<uint32_t> members) {
+  for (const uint32_t member : members) router.set.merge(records::member_record(member, {}, 1));
+  router.set.merge(records::member_record(thief, {.revoked = true}, 2));
+  router.set.merge(records::key_change_record({.version = 2}, members.size(), {thief}));
 }
 
 // The next order, which ends `early` (up to 127 s) before its record.
@@ -203,22 +210,9 @@ TEST(PlainForms, OneGivesWayToItsFullFormAndDoesNotOutlastItsGiversRevocation) {
   EXPECT_TRUE(admitted(beyond));
   desk.hear(thief);
   EXPECT_EQ(desk.all(), thief.all());
-  desk.set.merge(records::member_record(5, {.revoked = true}, 1));
+  revoke(desk, 5, {1, 3});
   meet(desk, beyond);
   EXPECT_FALSE(admitted(beyond));
-}
-
-TEST(RevokedOrders, AnOrderWithNoStampThatCrossedTheThiefsHolds) {
-  LoneSet desk(uint64_t{1} << 40);
-  LoneSet thief(uint64_t{5} << 40);
-  admit(desk.set, visitor(1), 1h);
-  desk.set.hear(as_by_0_5_0(desk, 0s));
-  thief.hear(desk);
-  desk.set.hear(as_by_0_5_0(desk, 2min));
-  admit(thief.set, visitor(1), 5h);
-  desk.hear(thief);
-  desk.set.merge(records::member_record(5, {.revoked = true}, 1));
-  EXPECT_EQ(minutes_left(desk), (records::kOrderRemembered - 2min) / 1min);
 }
 
 TEST(RevokedOrders, WhatAThiefAdmittedEndsWithItsRevocation) {
@@ -241,8 +235,9 @@ TEST(RevokedOrders, WhatAThiefEndedOrChangedIsPutBackForGood) {
   desk.set.merge(records::member_record(5, {.revoked = true}, 1));
   admit(thief.set, visitor(3), 0s);
   desk.hear(thief);
-  desk.set.merge(records::member_record(5, {}, 2));
+  desk.set.merge(records::member_record(5, {.recoveries = 1}, 2));
   for (const int number : {1, 2, 3}) EXPECT_EQ(minutes_left(desk, number), 120) << number;
+  thief.hear(desk);
   admit(thief.set, visitor(4), 1h);
   desk.hear(thief);
   EXPECT_EQ(minutes_left(desk, 2), 120);
@@ -277,8 +272,9 @@ TEST(RevokedOrders, AnOrderThatCrossedTheThiefsHolds) {
       beyond.hear(thief);
       if (when == When::merged) meet(desk, beyond);
       beyond.set.merge(revocation);
-      if (when == When::unheard) {
-        desk.set.hear(beyond.set.find(records::admission_of(visitor(1))).value());
+      for (const records::Record& record :
+           when == When::unheard ? beyond.all() : std::vector<records::Record>()) {
+        if (record.expires()) desk.set.hear(record);
       }
       desk.set.merge(revocation);
       meet(desk, beyond);
@@ -299,7 +295,8 @@ TEST(RevokedOrders, TheyAreUndoneOnADiskThatHadNoTimeToSaveThat) {
   Buffer disk = ExpiringFile(desk.set, {}).whole();
   for (const bool revoked : {true, false}) {
     LoneSet restarted(uint64_t{1} << 40);
-    restarted.set.merge(records::member_record(5, {.revoked = revoked}, 1));
+    restarted.set.merge(records::member_record(
+        5, {.revoked = revoked, .recoveries = static_cast<uint8_t>(revoked ? 0 : 1)}, 1));
     ExpiringFile file(restarted.set, disk);
     EXPECT_EQ(minutes_left(restarted), 120) << revoked;
     if (const auto write = file.next_write()) carry_out(*write, disk);
@@ -333,9 +330,150 @@ TEST(RevokedOrders, WhatWasPutBackEndsWhenItsGiverIsRevokedToo) {
   EXPECT_EQ(minutes_left(desk), 120);
   desk.set.merge(records::member_record(3, {.revoked = true}, 2));
   EXPECT_FALSE(admitted(desk));
-  desk.set.merge(records::member_record(3, {}, 3));
+  desk.set.merge(records::member_record(3, {.recoveries = 1}, 3));
   desk.hear(first);
   EXPECT_FALSE(admitted(desk));
+}
+
+TEST(RevokedOrders, AnAdmissionOutlastsTheOrdersOfManyThieves) {
+  LoneSet desk(RouterId::first_of(1).value);
+  admit(desk.set, visitor(1), 1h);
+  for (uint32_t id = 5; id < 25; ++id) {
+    LoneSet thief(RouterId::first_of(id).value);
+    thief.hear(desk);
+    admit(thief.set, visitor(1), 2h);
+    desk.hear(thief);
+  }
+  for (uint32_t id = 5; id < 25; ++id) desk.set.merge(records::member_record(id, {.revoked = true}, 1));
+  EXPECT_EQ(minutes_left(desk), 60);
+}
+
+TEST(RevokedOrders, OfTwoThatCrossedTheThiefsAmongClocksSetApartTheLaterHolds) {
+  for (const Duration wall : {24h, 72h}) {
+    LoneSet west(RouterId::first_of(1).value);
+    LoneSet east(RouterId::first_of(3).value);
+    LoneSet thief(RouterId::first_of(5).value);
+    for (const auto& [giver, clock, length] :
+         {std::tuple(&west, wall, 1h), {&east, 48h, 2h}, {&thief, 96h, 5h}}) {
+      giver->set.consult_wall_clock(clock, false);
+      for (LoneSet* router : {&west, &east, &thief}) router->set.hear_clock(1s);
+      admit(giver->set, visitor(1), length);
+      for (LoneSet* router : {&west, &east, &thief}) router->run(5s);
+    }
+    meet(west, thief);
+    meet(east, thief);
+    revoke(thief, 7, {1, 3, 5});
+    meet(west, thief);
+    ASSERT_EQ(minutes_left(west), 300);
+    for (LoneSet* router : {&west, &east}) router->set.merge(records::member_record(5, {.revoked = true}, 3));
+    meet(west, east);
+    EXPECT_EQ(minutes_left(west), 120) << wall / 1h;
+  }
+}
+
+TEST(RevokedOrders, WhatAThiefDidUnderAMadeUpIdOrNoneIsUndone) {
+  LoneSet desk(RouterId::first_of(1).value);
+  LoneSet thief(RouterId::first_of(6).value);
+  admit(desk.set, visitor(2), 1h);
+  thief.hear(desk);
+  admit(thief.set, visitor(1), records::kLongestAdmission);
+  admit(thief.set, visitor(2), 0s);
+  thief.set.merge({.name = records::admission_of(visitor(3)), .ends = thief.set.after(900h)});
+  desk.hear(thief);
+  revoke(desk, 5, {1});
+  desk.hear(thief);
+  EXPECT_EQ(minutes_left(desk, 1), 0);
+  EXPECT_EQ(minutes_left(desk, 2), 60);
+  EXPECT_EQ(minutes_left(desk, 3), 0);
+}
+
+TEST(RevokedOrders, ThoseOfAStrangerSpreadAsSoonAsItIsEnrolled) {
+  AdminNet net = town(2, 1);
+  records::RecordSet& desk = net[0].admin.records;
+  desk.merge(records::key_change_record({.version = 2}, 0, {}));
+  admit(net[1].admin.records, visitor(1), 1h);
+  net.run(5s);
+  ASSERT_EQ(desk.expiring(), 0U);
+  net[0].admin.records.merge(records::member_record(hardware_of(1), {}, 3));
+  net.run(5s);
+  EXPECT_EQ(desk.expiring(), 1U);
+}
+
+// Router 5 has ended an admission that router 1 gave until second 3,601.
+TEST(RevokedOrders, ThoseInAFileOfTheLastReleaseStillPutBackWhatTheyReplaced) {
+  for (const bool undone : {false, true}) {
+    constexpr uint32_t kEnds = 90'000;
+    Writer value;
+    value.varint(undone ? kEnds - 3601 : kEnds)
+        .varint(1 + 4 + 8)
+        .varint(0)
+        .number(5, 3)
+        .varint(undone ? 3 : 1);
+    value.varint(99).varint(0).varint(3601).varint(1).varint(0);
+    LoneSet desk(RouterId::first_of(3).value);
+    desk.set.hear_clock(1s);
+    desk.set.merge({.name = records::admission_of(visitor(1)),
+                    .version = 100,
+                    .ends = kEnds,
+                    .value = {value.bytes().begin(), value.bytes().end()}});
+    EXPECT_EQ(admitted(desk), undone);
+    desk.set.merge(records::member_record(5, {.revoked = true}, 1));
+    EXPECT_EQ(minutes_left(desk), 60);
+    desk.set.merge(records::member_record(1, {.revoked = true}, 1));
+    EXPECT_FALSE(admitted(desk));
+  }
+}
+
+// It may push both clocks, in the district's era or in new ones, at once or by many small steps.
+TEST(PushedClocks, EndNoAdmissionWhoseAgeARouterKnows) {
+  for (const bool new_eras : {false, true}) {
+    for (const Duration step : {Duration(1500ms), Duration(1h), Duration(400 * 24h)}) {
+      LoneSet portal(1);
+      LoneSet router(3);
+      portal.set.consult_wall_clock(24h, true);
+      admit(portal.set, visitor(1), 10min);
+      meet(router, portal);
+      for (uint32_t push = 1; push <= (step < 1h ? 1000 : 20); ++push) {
+        const records::Stamp now = router.set.stamp();
+        router.set.hear_clock(router.set.clock() + step, {now.time + step, new_eras ? push : now.era});
+      }
+      EXPECT_GE(minutes_left(router), 9) << new_eras << ' ' << step / 1s;
+    }
+  }
+}
+
+TEST(PushedClocks, LeaveANewRouterAbleToEndAdmissions) {
+  LoneSet router(1);
+  admit(router.set, visitor(2), 1h);
+  router.run(2h);
+  router.set.hear_clock(records::kLastReading - 10s);
+  router.run(1min);
+  admit(router.set, visitor(1), 1h);
+  LoneSet fresh(3);
+  fresh.hear(router);
+  EXPECT_EQ(minutes_left(fresh), 60);
+}
+
+TEST(PushedClocks, DriftMovesNoAdmission) {
+  LoneSet router(1);
+  router.set.consult_wall_clock(24h, true);
+  admit(router.set, visitor(1), 30 * 24h);
+  const uint32_t before = router.set.sum();
+  for (int day = 0; day < 20; ++day) {
+    router.run(24h);
+    router.set.hear_clock(router.set.clock() + 8s, {router.set.stamp().time + 8s, records::Stamp::kTrue});
+  }
+  EXPECT_EQ(router.set.sum(), before);
+}
+
+TEST(SavedOrders, AnAdmissionWithNoWallClockOutlastsARestartAndAMerge) {
+  LoneSet portal(1);
+  portal.set.consult_wall_clock(0s, false);
+  admit(portal.set, visitor(1), 1h);
+  LoneSet restarted(3);
+  load(restarted, portal);
+  restarted.set.hear_clock(2h, {.time = 2h});
+  EXPECT_EQ(minutes_left(restarted), 60);
 }
 
 TEST(SavedOrders, ASideOfASplitKeepsTheLatestAdmissionsThroughAPowerCut) {
@@ -378,8 +516,9 @@ TEST(SavedOrders, APowerCutThatIsItselfTheSplitLosesNoAdmission) {
 TEST(SavedOrders, WhatARevocationPutsBackHasMovedWithTheClock) {
   LoneSet desk(uint64_t{1} << 40);
   LoneSet thief(uint64_t{5} << 40);
+  desk.set.consult_wall_clock(0s, false);
   admit(desk.set, visitor(1), 1h);
-  thief.hear(desk);
+  meet(thief, desk);
   admit(thief.set, visitor(1), 5h);
   thief.set.hear_clock(2h, {.time = 2h, .era = 7});
   LoneSet beyond(uint64_t{3} << 40);

@@ -113,7 +113,7 @@ TEST(PackedRecords, BehaveAsAMapDoes) {
   for (int step = 1; step <= 30'000; ++step) {
     Record record{.name = {static_cast<records::Kind>(random.below(3)), mix(random.below(1000))},
                   .ends = static_cast<uint32_t>(random.next() >> (32 + random.below(32))),
-                  .own = random.chance(0.5)};
+                  .dated = random.chance(0.5)};
     if (random.chance(0.1)) record.value.assign(random.below(records::kLongestValue), 'v');
     if (random.chance(0.3)) record.version = random.next();
     if (random.chance(0.7)) {

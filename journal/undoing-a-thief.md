@@ -1,0 +1,52 @@
+# Undoing a thief's admissions, and dating orders through blackouts
+
+0.5.1 left six faults here. Each had an expected-failure test or was found by reading.
+
+| Fault | Cause |
+|---|---|
+| Revoking two routers lost a third's admission. | A record held only one overruled order. |
+| Two honest orders that crossed the thief's were ranked wrongly. | That order had no era. |
+| A thief's orders under a made-up id stayed. | Only the revoked id was void. |
+| A thief ended every admission by pushing both clocks on. | A jump within a known era was taken for time that had passed. |
+| An admission from between two blackouts ended at the merge. | No router remembered its era. |
+| A signed unban after a blackout lost to an earlier ban. | Its era was new, and no router may void a signed ban. |
+
+## Whose orders count
+
+**Chosen.** An order that loses to another router's stays as a record of its own, named by phone and giver. A revocation is a filter: each router drops void givers' orders and merges the rest again, by the one rule for any two orders. The `undone` record, `replace` and the special loading of files have gone. From the first `revoke` by this release, a giver that is no member is void too. A flag in the change of key says so, since older files may hold honest orders of unenrolled routers and of 0.5.0.
+
+| Rejected, by reasoning | Why |
+|---|---|
+| Each giver keeps its orders, gives them again after a revocation, and voids any others in its name | A giver that has lost its disk, or has an old one, would void confirmed admissions. One that is dead could put nothing back. |
+| A list of overruled orders inside the record | 144 bytes hold about six, so the fault only moves. |
+| A signature on each admission | 16 MB for 250,000, and as many checks at every router. |
+
+**Cost.** By arithmetic an overruled order takes about 35 bytes, where it took 17. It now goes when it ends.
+
+**Open.** A thief that takes another *member's* id still gets its orders through `revoke`. Signatures would tell them apart, so this is no limit. `WhatAThiefAdmittedUnderAMembersIdEndsWithItsRevocation` is expected to fail. A thief can also fill the room for overruled orders first, as it can that for admissions.
+
+## A pushed clock
+
+A router marks each order whose age it knows when it takes it. Any later jump moves such an order by the whole jump, whatever stamp comes with it. Small jumps add up, beyond an allowance of a thousandth for drift. One router that has the mark is enough, since the moved record wins.
+
+| Rejected, by reasoning | Why |
+|---|---|
+| Going by eras alone | Thirteen made-up eras push out the true one, and a jump within the true one needs none. |
+| One figure for how long the fragment has run, covering every younger order | A returning router's stale orders look young, and would be prolonged. |
+| A ceiling in the change of key | By then the admissions are forgotten. |
+
+After a blackout of every router no age is known. A jump may then be a thief's, or that of a side which stayed up.
+
+## Eras are saved and told
+
+An [earlier fix](bugs/later-order-is-undone.md#two-blackouts-with-no-wall-clock) moved every admission of an unknown era, and so revived ended ones at their giver's reboot. Now each router keeps the most by which each era's clock is behind, and takes a lower figure from any neighbour. The list goes ahead of any message that makes a clock jump. So a side that knows the era shows the true age, and only one that never knew it moves the admission. A figure that has been through a blackout dates orders, but does not rank them.
+
+**Wrong guess.** I first told eras only as such bounds. The test of three crossing orders failed, since only the thief had met both honest clocks.
+
+## Signed orders
+
+`tidemeshctl` dates a ban or an unban by its own clock, as it does `enrol` and `revoke`. It also signed the voiding of any ban that the router drafted. Now a voided ban must have the operator's signature, and be that phone's or have a signed pardon.
+
+**Open, by reading.** A hostile router can draft a new ban under the name of another phone's, which replaces that one. The tool could draw the names, but then lifted names would never join into spans.
+
+**Tests.** `RevokedOrders.*`, `PushedClocks.*`, `SignedBans.*`, `AnAdmissionWithNoWallClockOutlastsARestartAndAMerge`, `WithNoWallClockOnlyOneFromBetweenTwoBlackoutsIsMovedAtTheMerge`, `test_a_signed_unban_after_a_blackout_beats_an_earlier_ban_beyond_the_split`.
