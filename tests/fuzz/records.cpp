@@ -66,7 +66,7 @@ void run(Bytes input) {
   assert(restarted.all() == router.all() && restarted.set.sum() == router.set.sum());
 
   // Only signed settings are heard, but a file may hold any.
-  router.context.settings.operator_key = PublicKey{};
+  router.context.settings.operator_key = public_key_of({{1}});
   assert(!settings_signed_after(router.set, {}));
 }
 
