@@ -131,15 +131,6 @@ class Conflict {
     return loses ? stay : nullptr;
   }
 
-  // The phone has been at that router since its last ACK, but for being thrown off just now.
-  bool stayed(const Hold& hold, const Stay& stay, Duration asked) const {
-    const Sight& ack = hold.ack_at(asked);
-    const Stay* then = inquiry_.ledger.stay_at(hold.phone, ack.t);
-    if (ack.router != stay.router || then == nullptr || timeline_.next_kill(ack.router, ack.t) <= asked)
-      return false;
-    return then == &stay || (then + 1 == &stay && !stay.roamed && asked < then->end + kTimeToThrowOff);
-  }
-
   bool told(const Hold& hold, const std::vector<RouterIndex>& due, Duration t) {
     const Use* use = inquiry_.ledger.use_at(hold.phone, t);
     const Stay* stay = losing(hold, due, t - kTimeToThrowOff, t);
@@ -156,8 +147,8 @@ class Conflict {
     if (stay == nullptr || std::ranges::none_of(inquiry_.ledger.bids(hold.phone), asks)) return true;
     // Only ten routers may refuse a lease that may be firm, here or across a split.
     const auto bids = standing_bids(inquiry_, hold.phone, address_, stay->router, t);
-    const bool may_be_firm = strength_of(inquiry_, bids, t) == Strength::firm ||
-                             (inquiry_.scenario.routers.size() >= kQuorum && !stayed(hold, *stay, asked));
+    const bool may_be_firm =
+        strength_of(inquiry_, bids, t) == Strength::firm || inquiry_.scenario.routers.size() >= kQuorum;
     if (may_be_firm && !inquiry_.has_quorum(stay->router, asked, t)) return true;
     return miss(t, "{} lost, and {} has not refused it", inquiry_.phone(hold.phone),
                 inquiry_.router(stay->router));

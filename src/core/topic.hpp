@@ -55,6 +55,8 @@ enum class Topic : uint8_t {
   recall = 56,
   unused,
   left_claims,
+  challenge,
+  ruling,
   peers = 64,
   namesake = 72,
   radios = 80,

@@ -36,10 +36,21 @@ void Landmarks::write_new(Writer& file, table::Reading reading, const OutsideTim
   write(file, landmarks_.back());
 }
 
+const Landmarks::Landmark* Landmarks::find(table::Era era) const {
+  const auto found =
+      std::ranges::find(landmarks_, era, [](const Landmark& each) { return each.reading.era; });
+  return found != landmarks_.end() ? &*found : nullptr;
+}
+
+std::optional<Duration> Landmarks::began(table::Era era) const {
+  const Landmark* landmark = find(era);
+  if (landmark == nullptr || !landmark->time.synchronised) return std::nullopt;
+  return landmark->time.wall - table::Ticks(landmark->reading.stamp);
+}
+
 std::optional<Duration> Landmarks::time_to(table::Reading deadline, const OutsideTime& time) const {
-  const auto landmark =
-      std::ranges::find(landmarks_, deadline.era, [](const Landmark& each) { return each.reading.era; });
-  const auto passed = landmark != landmarks_.end() ? time.since(landmark->time) : std::nullopt;
+  const Landmark* landmark = find(deadline.era);
+  const auto passed = landmark != nullptr ? time.since(landmark->time) : std::nullopt;
   if (!passed) return std::nullopt;
   return table::Ticks(int64_t{deadline.stamp} - landmark->reading.stamp) - *passed;
 }

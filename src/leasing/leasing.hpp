@@ -2,12 +2,11 @@
 
 #include "access/server.hpp"
 #include "leasing/conflicts.hpp"
-#include "leasing/forfeits.hpp"
 #include "leasing/nearby.hpp"
 #include "leasing/quorum.hpp"
-#include "leasing/stays.hpp"
 #include "leasing/table_copy.hpp"
 #include "leasing/witness.hpp"
+#include "ownership/endings.hpp"
 #include "ownership/ownership.hpp"
 #include "ownership/vacancy.hpp"
 
@@ -26,6 +25,7 @@ class Leasing final : ownership::Environment {
     Witness& witness;
     Conflicts& conflicts;
     access::Server& server;
+    std::function<Duration(Mac phone, Ipv4 address)> challenge;  // as the Environment has it
   };
 
   Leasing(Context& context, table::Table& table, const table::Readiness& readiness, mesh::Mesh& mesh,
@@ -33,12 +33,15 @@ class Leasing final : ownership::Environment {
 
   void request(access::LeaseRequest request);
   void on_station(Mac phone, StationEvent event);
-  void on_greeting(Mac phone) { stays_.on_greeting(phone, context_.now); }
   void release(Mac phone, Ipv4 address) { ownership_.granter.on_release(*this, phone, address); }
   void decline(Mac phone, Ipv4 address) {
     ownership_.granter.on_decline(*this, phone, address, context_.now - context_.arrived);
   }
-  void review_rivals(Mac phone) override { forfeits_.review_rivals(phone); }
+  // As at a RELEASE, but the phone's open exchange goes on.
+  void set_aside(Mac phone, Ipv4 address) { ownership::release(*this, phone, address); }
+  void give_way(Mac winner, Ipv4 address, Mac challenger) {
+    ownership::give_way(*this, winner, address, challenger);
+  }
 
   void on_caught_up();
   TableCopy::Found read_copy();
@@ -79,7 +82,8 @@ class Leasing final : ownership::Environment {
   bool saving(Ipv4 address) const override {
     return helpers_.store.saving(address) || helpers_.witness.saving(address);
   }
-  bool still_tentative(const access::LeaseRequest& request) const override;
+  bool may_promote_unseen() const override { return ring_.members().size() >= Quorum::kRouters; }
+  Duration challenge(Mac phone, Ipv4 address) override { return helpers_.challenge(phone, address); }
   bool ran_out(const Claim& record) const override;
   bool quorum_in_reach() const override { return ready() && helpers_.quorum.in_reach(); }
   bool merging() const override { return !merged_within(0s); }
@@ -110,7 +114,6 @@ class Leasing final : ownership::Environment {
   void report_barred(Mac phone, Ipv4 address) override { helpers_.conflicts.on_use(phone, address); }
 
   void publish_disk();
-  void await_wall_clock();
   void watch_merge();
   void save_ring();
   void save_ring_soon();
@@ -124,8 +127,6 @@ class Leasing final : ownership::Environment {
   ownership::Ring ring_;
   uint32_t agreed_size_ = 0;  // as the Store has it
   ownership::Ownership ownership_;
-  Stays stays_;
-  Forfeits forfeits_{context_, table_, *this};
   Nearby nearby_{context_, table_, mesh_, helpers_.store};
   TableCopy copy_{context_, table_, readiness_, helpers_.store};
   std::map<std::optional<Mac>, Timer> timers_;  // one for each open exchange, and the steward's
@@ -133,7 +134,6 @@ class Leasing final : ownership::Environment {
   Timer to_self_timer_;
   Timer disk_timer_;
   Timer overdue_timer_;
-  Timer dating_timer_;
   Timer ring_timer_;
   Timer merge_timer_;
   Timer stranger_timer_;

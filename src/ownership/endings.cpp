@@ -25,6 +25,12 @@ Claim ending_of(const Environment& env, Claim record, Duration at_least = table:
   return record;
 }
 
+void give_up(Environment& env, const Claim& record) {
+  Claim ending = ending_of(env, record);
+  ending.ended_at = Claim::kGivenUp;
+  env.publish(ending);
+}
+
 }  // namespace
 
 void revoke(Environment& env, Mac phone, Ipv4 address) {
@@ -49,10 +55,30 @@ void release(Environment& env, Mac phone, Ipv4 address) {
     const Claim remnant = released(record, env.reading_at(record.until));
     env.note(remnant);
     env.publish(remnant);
-    Claim ending = ending_of(env, record);
-    ending.ended_at = Claim::kGivenUp;
-    env.publish(ending);
+    give_up(env, record);
   }
+}
+
+bool seems_unused(const table::ClaimList& records, Ipv4 address, Time now) {
+  const auto held = [&](const Claim& record) { return record.live(now) && !record.yields(); };
+  const auto replaced = [&](const Claim& lease) {
+    // Time stood still on a disk, so a recalled lease seems granted later than it was.
+    return std::ranges::any_of(records, [&](const Claim& other) {
+      return held(other) && other.address != address && other.granted() > lease.granted() &&
+             (other.running() || other.renewed > lease.renewed);
+    });
+  };
+  return std::ranges::all_of(records, [&](const Claim& record) {
+    return record.address != address || !held(record) || replaced(record);
+  });
+}
+
+void give_way(Environment& env, Mac winner, Ipv4 address, Mac challenger) {
+  release(env, winner, address);
+  if (const table::Standing standing = env.standing(challenger, address);
+      !standing.barred() || standing.rival.value().phone != winner)
+    return;
+  for (const Claim& record : live_claims(env, winner, address)) give_up(env, record);
 }
 
 }  // namespace tidemesh::ownership

@@ -37,6 +37,7 @@ enum class Safeguard : uint8_t {
   long_rest,        // an address rests for minutes if its lease ran out while a router was unheard
   kept_lapse,       // and its steward learns so again after a start
   kept_rank,        // a router that is still starting renews a recalled claim as a recalled one
+  remembered_end,   // an address whose lease was given up goes only to a phone that is using it
 };
 
 // Why a new phone gets no address.
@@ -77,12 +78,12 @@ class Environment {
   virtual std::vector<RouterId> nearest_first() const = 0;  // the other routers in reach
   virtual bool unlisted(Mac phone) const = 0;               // by an access point that lists others
   virtual bool saving(Ipv4 address) const = 0;              // a record of it is on its way to the disk
-  // For a phone whose claim is tentative here: no fragment of ten can have promoted it unseen.
-  virtual bool still_tentative(const access::LeaseRequest& request) const = 0;
+  // The district has ten routers, so a lease that is tentative here may have been made firm beyond a split.
+  virtual bool may_promote_unseen() const = 0;
   // By the wall clock, which may be wrong. So that frees no address.
   virtual bool ran_out(const Claim& /*record*/) const { return false; }
-  // Lets a lease that beats this phone's give way, if it seems to be over.
-  virtual void review_rivals(Mac /*phone*/) {}
+  // How long to wait while the router of the phone that bars this one is asked. Zero if there is no need.
+  virtual Duration challenge(Mac /*phone*/, Ipv4 /*address*/) { return 0s; }
   virtual bool quorum_in_reach() const = 0;
   // Its fragment has only just come to have ten routers, and the others' leases are still on their way.
   virtual bool merging() const = 0;

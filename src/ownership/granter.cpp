@@ -82,6 +82,17 @@ uint16_t nonce_for(Environment& env, const LeaseRequest& request, const std::opt
   return own && !fresh ? own->nonce : env.random(1 << Claim::kNonceBits);
 }
 
+// A phone that takes any address would otherwise lose its own to a lease that nobody uses.
+Duration challenge_rivals(Environment& env, const LeaseRequest& request) {
+  if (!request.takes_any()) return env.challenge(request.phone, request.address.value());
+  Duration wait{};
+  for (const Claim& record : env.claims_of(request.phone)) {
+    if (record.live(env.now()) && !record.yields())
+      wait = std::max(wait, env.challenge(request.phone, record.address));
+  }
+  return wait;
+}
+
 // Orders a renewal and a DECLINE at two routers by when they came, and not by when they were read. One that
 // has waited gets a lower stamp than anything that came after it.
 Stamp stamp_of_arrival(const Environment& env, Duration waited) {
@@ -263,7 +274,8 @@ void Granter::advance(Environment& env, Exchange& exchange) {
   // The lease that is being saved for an earlier request will do for this one too.
   const auto earlier = [&](const auto& entry) { return entry.second.phone == request.phone; };
   if (request.takes_any() && std::ranges::any_of(unsaved_, earlier)) return;
-  if (env.ready()) env.review_rivals(request.phone);
+  if (const Duration wait = env.ready() ? challenge_rivals(env, request) : 0s; wait > 0s)
+    return env.wake(request.phone, wait);
   exchange.borrower.expire(env);
   const auto address = address_for(env, exchange);
   if (const auto& loan = exchange.borrower.loan(); loan && loan->address != address)
@@ -333,7 +345,7 @@ void Granter::refuse(Environment& env, Exchange& exchange, const Standing& stand
     if (left <= table::kMargin) return env.wake(request.phone, left);
   }
   const bool may_be_firm = (standing.own && standing.own->firm()) ||
-                           (!request.has_no_lease() && !(standing.own && env.still_tentative(request)));
+                           (!request.has_no_lease() && (!standing.own || env.may_promote_unseen()));
   if (may_be_firm && !exchange.confirmation.fresh(env, request.phone, exchange.ticket)) return;
   const bool allowed = !may_be_firm || exchange.confirmation.by_ten(env);
   abandon(env, request.phone);

@@ -212,7 +212,14 @@ void Steward::lend(Environment& env, RouterId to, const Borrow& borrow, Ipv4 add
     return lent.claim.address == address && lent.verdict == Loan::Verdict::backed &&
            lent.claim.phone == borrow.phone;
   };
-  const bool sure = !env.ring().shared_since(address) && !env.lapses().bars(env, address, borrow.phone) &&
+  // Likewise a phone that gave it up may have it again. That lease must win.
+  const bool contested =
+      !env.standing(borrow.phone, address).own &&
+      std::ranges::any_of(env.claims_at(address), [&](const Claim& record) {
+        return record.given_up() && record.phone != borrow.phone && record.until > env.now();
+      });
+  const bool sure = !env.ring().shared_since(address) && !contested &&
+                    !env.lapses().bars(env, address, borrow.phone) &&
                     !reserved(env, address, borrow.phone, std::bind_front(far_side, std::cref(env)));
   const bool backed = sure || std::ranges::any_of(loans_, offered) || !env.keeps(Safeguard::generation_zero);
   const Lent& lent = loans_.emplace_back(

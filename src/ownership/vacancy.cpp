@@ -27,6 +27,8 @@ bool unclaimed(const Environment& env, Ipv4 address, Mac phone) {
   const auto rests = [&](const Claim& record) {
     if (record.until <= env.now()) return false;
     if (record.state == Claim::State::declined) return true;
+    // A phone that has given its lease up may have asked for it again, at a router whose news is slow.
+    if (record.given_up() && env.keeps(Safeguard::remembered_end)) return record.phone != phone;
     return record.phone != phone && (!record.ended() || env.since(record.ended_at) < table::kRest);
   };
   return may_keep(env, address, phone) && std::ranges::none_of(env.claims_at(address), rests);

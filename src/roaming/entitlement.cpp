@@ -3,44 +3,19 @@
 #include "roaming/silence.hpp"
 
 namespace tidemesh::roaming {
-namespace {
-
-// For the winner's router to ask it, and for the flood to bring the outcome.
-constexpr Duration kTimeToGiveUp = 2s;
-
-}  // namespace
 
 Time Entitlement::decide(Station& station, Addresses& entitled) {
-  if (readiness_.ready() && station.where.may_be_here()) before_judging(station.phone);
-  const Time asked = give_up_unused(station);
   entitled = station.use.won();
   const auto address = station.address_in_use();
   const bool unserved = address && std::ranges::count(entitled, *address) == 0;
-  return std::min(asked, unserved ? judge_unserved(station, *address, entitled) : ask_about_lost(station));
+  return unserved ? judge_unserved(station, *address, entitled) : ask_about_lost(station);
 }
 
-// A phone that was renumbered across a split still has its first claim, which would renumber its rival too.
-Time Entitlement::give_up_unused(Station& station) {
-  const auto used = station.use.shown();
-  const bool settled = used && station.has_route(*used) && station.use.summary().ipv4 && readiness_.ready();
-  Addresses unused = settled && station.use.standing(*used).wins() ? station.use.won() : Addresses{};
-  const auto harmless = [&](Ipv4 each) {
-    const table::Standing standing = station.use.standing(each);
-    return each == used || !standing.rival || !standing.own || standing.own->yields();
-  };
-  unused.erase(std::remove_if(unused.begin(), unused.end(), harmless), unused.end());
-  if (!used || unused.empty()) return station.unused_since = kNever;
-  // It may have walked back unseen, and taken the first again. So only what it says from now on counts.
-  if (station.unused_since == kNever || station.unused_since < station.use.since()) {
-    station.unused_since = context_.now;
-    probes_.once(station, *used);
-    for (const Ipv4 address : unused) probes_.once(station, address);
-  }
-  const Time answered = silent_at(context_, station.unused_since + kAnswerWait);
-  if (context_.now < answered) return answered;
-  if (station.use.sent() < station.unused_since) return kNever;
-  for (const Ipv4 address : unused) on_unused(station.phone, address);
-  return kNever;
+// When to look again, while the winner's router has yet to answer. Otherwise kNever.
+Time Entitlement::challenge(const Station& station, Ipv4 address) const {
+  if (!readiness_.ready() || !station.where.may_be_here()) return kNever;
+  const Duration wait = challenge_winner(station.phone, address);
+  return wait > 0s ? context_.now + wait : kNever;
 }
 
 // The guess is a lease that the phone wins, but it may be using one that it has lost. Only it can say.
@@ -54,7 +29,10 @@ Time Entitlement::ask_about_lost(Station& station) {
   }
   station.suspect_since = std::max(std::min(station.suspect_since, context_.now), station.use.since());
   const Time answered = silent_at(context_, station.suspect_since + kAnswerWait);
+  Time ruled = kNever;
+  for (const Ipv4 address : lost) ruled = std::min(ruled, challenge(station, address));
   if (context_.now < answered) return std::min(answered, context_.now + 2 * kFresh);
+  if (ruled != kNever) return context_.now + kFresh;
   if (readiness_.ready() && !station.use.ipv6_only()) station.evictions.evict(station.where.heard);
   return context_.now + kAnswerWait;
 }
@@ -68,7 +46,8 @@ Time Entitlement::judge_unserved(Station& station, Ipv4 address, Addresses& enti
   if (!usable.empty()) station.use.note_alternative(usable.front());
   const Time sure = silent_at(context_, station.use.since() + kAnswerWait);
   const bool doubtful = context_.now < sure && !station.has_route(address) && (barred || !usable.empty());
-  if (station.use.ipv6_only() && readiness_.ready()) {
+  const Time ruled = challenge(station, address);
+  if (station.use.ipv6_only() && readiness_.ready() && ruled == kNever) {
     on_barred_(station.phone, address);
     // A phone with no IPv4 changes to the prefix that is advertised, and no answer of its says so. The probe
     // finds one that has only been quiet on IPv4.
@@ -83,8 +62,9 @@ Time Entitlement::judge_unserved(Station& station, Ipv4 address, Addresses& enti
     entitled = usable;
     if (!usable.empty() && station.probe_until < station.use.since())
       probes_.begin(station, sure - context_.now);
-    return sure;
+    return std::min(sure, ruled);
   }
+  if (ruled != kNever) return ruled;
   if (barred) return bar(station, address);
   // A lease from across a split may run for this long after the phone was last seen. The last daemon may have
   // seen it at any time, and the disk that had its renewals may be lost.
@@ -112,15 +92,6 @@ Time Entitlement::bar(Station& station, Ipv4 address) {
   // The gateway has answered it, so it may be using the address even while it asks.
   if (station.use.answered()) station.evictions.start_afresh();
   if (station.use.standing(address).own && station.use.summary().ipv4) station.evictions.on_back_with_lease();
-  // The conflict has only just come to light, and the winner may turn out to use its other lease.
-  const auto another = [&](const table::Claim& record) {
-    return record.address != address && record.live(context_.now);
-  };
-  // It may have lost its route already, to the winner's location or while this router was not ready.
-  const bool served_until_now = station.has_route(address) || station.use.answered();
-  if (served_until_now && station.use.standing(address).own &&
-      std::ranges::any_of(table_.claims().of(winner), another))
-    station.evictions.spare_for(kTimeToGiveUp);
   station.use.on_barred();
   if (station.use.shown() || !station.evictions.may_be_asking()) station.evictions.evict(station.where.heard);
   return context_.now + kAnswerWait;

@@ -25,13 +25,11 @@ class Entitlement {
   // Fills `entitled`. Gives the time at which to decide again, as the others do.
   Time decide(Station& station, Addresses& entitled);
 
-  // The phone has shown that it has left that lease for another.
-  std::function<void(Mac phone, Ipv4 address)> on_unused;
-  // The phone may be here, and is about to be judged by the table.
-  std::function<void(Mac phone)> before_judging;
+  // As Challenges::challenge().
+  std::function<Duration(Mac phone, Ipv4 address)> challenge_winner;
 
  private:
-  Time give_up_unused(Station& station);
+  Time challenge(const Station& station, Ipv4 address) const;
   Time judge_unserved(Station& station, Ipv4 address, Addresses& entitled);
   Time bar(Station& station, Ipv4 address);
   Time ask_about_lost(Station& station);

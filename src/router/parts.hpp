@@ -6,6 +6,7 @@
 #include "leasing/masks.hpp"
 #include "mesh/borders.hpp"
 #include "mesh/namesakes.hpp"
+#include "roaming/challenges.hpp"
 #include "roaming/followers.hpp"
 #include "roaming/next_radios.hpp"
 #include "roaming/presence.hpp"
@@ -45,7 +46,8 @@ class Router::Parts final : babel::Speaker::Listener,
   table::Formation formation;
   table::Readiness readiness;
   table::Audit audit;
-  table::Eras eras{context, table, flood, mesh};
+  table::Eras eras{context, table, flood, mesh,
+                   [this](table::Era era) { return store.landmarks().began(era); }};
 
   leasing::Store store;
   leasing::Masks masks{context, table, flood, mesh, store};
@@ -60,6 +62,8 @@ class Router::Parts final : babel::Speaker::Listener,
   roaming::Handover handover;
   roaming::Followers followers{context, table, flood, mesh};
   roaming::Presence presence;
+  roaming::Challenges challenges{
+      context, table, eras, mesh, server, leases, std::bind_front(&roaming::Presence::names, &presence)};
   roaming::NextRadios next_radios{context, mesh};
 
  private:
@@ -140,7 +144,7 @@ class Router::Parts final : babel::Speaker::Listener,
   void on_sighting(Mac phone, std::optional<Ipv4> address, access::Sighting how, access::Medium medium,
                    Time arrived) override {
     context.arrived = arrived;
-    if (how == access::Sighting::arrival && medium == access::Medium::ipv4) leases.on_greeting(phone);
+    if (address) challenges.on_sighting(phone, *address);
     presence.on_sighting(phone, address, how, medium, arrived);
   }
   void request(const access::LeaseRequest& request) override {

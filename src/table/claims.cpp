@@ -53,6 +53,16 @@ std::optional<Claim> Claims::find(Ipv4 address, LogId log, Mark seq) const {
   return packed_.find(pool_.index(address), log, seq);
 }
 
+std::optional<Anchor> Claims::origin(const Claim& record) const {
+  const uint32_t index = pool_.index(record.address);
+  std::optional<Logged> held = packed_.at(index);
+  for (const Logged& extra : extras_at(index)) {
+    if (copies(extra.claim, record)) held = extra;
+  }
+  if (!held || !copies(held->claim, record) || held->log == kNoLog) return std::nullopt;
+  return held->log.origin;
+}
+
 std::optional<Claim> Claims::youngest(Ipv4 address) const {
   const auto order = [](const Claim& c) { return std::tuple(c.generation, c.renewed, c.name()); };
   std::optional<Claim> found;

@@ -23,6 +23,8 @@ class Claims {
   // Record `seq` of that log, if it stands. For one that does not, the answer may be a later record of the
   // same log and address. Passing that on early as well does no harm.
   std::optional<Claim> find(Ipv4 address, LogId log, Mark seq) const;
+  // The router from whose log that record came, if it came by one.
+  std::optional<Anchor> origin(const Claim& record) const;
   // A record of the claim on the address that was granted last, leaving out endings.
   std::optional<Claim> youngest(Ipv4 address) const;
   // One of `count` parts of the table, the same on every router: every count-th group of 64 addresses.

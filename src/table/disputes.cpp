@@ -102,9 +102,12 @@ void Disputes::read_some_logs(NeighbourId neighbour, Merge& merge) {
   }
 }
 
+// The phone's other leases go too, since they may show that it has left this one.
 void Disputes::owe(NeighbourId neighbour, const Claim& record) {
   auto& owed = peers_[neighbour].owed;
-  if (owed.size() < kMostOwed) owed.emplace(record.address, record.phone);
+  for (const Claim& each : table_.claims().of(record.phone)) {
+    if (owed.size() < kMostOwed) owed.emplace(each.address, record.phone);
+  }
 }
 
 void Disputes::on_claim_merged(const Claim& record) {

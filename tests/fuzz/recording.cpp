@@ -7,6 +7,8 @@
 
 #include "babel/wire.hpp"
 #include "leasing/masks.hpp"
+#include "mesh/messages.hpp"
+#include "roaming/challenges.hpp"
 #include "support/phone_frames.hpp"
 #include "table/bits.hpp"
 #include "table/messages.hpp"
@@ -215,6 +217,16 @@ Recording record(Mode mode) {
   // What a neighbour says once the pool has grown, and after a blackout.
   for (const Buffer& message : {encode(leasing::FormerSizes{9999, 64}), encode(table::CopyWord{9, {1}})})
     mesh.apply(0, {.kind = Step::Kind::unicast, .who = 3, .bytes = packet_of(message)});
+
+  // Questions about a lease that is in use, and about one that has been released.
+  mesh.hear(0, Dhcp{.type = DhcpType::release, .from = phone(1), .ciaddr = address(11)}.frame());
+  for (const uint16_t number : {0, 1}) {
+    const roaming::Challenge challenge{address(10 + number), phone(number), 1, false, true};
+    for (const Buffer& letter : {encode(challenge), encode(roaming::Ruling{challenge, true})}) {
+      const Buffer letters = encode(mesh::Letters{{{.payload = letter}}});
+      mesh.apply(0, {.kind = Step::Kind::unicast, .who = 3, .bytes = packet_of(letters)});
+    }
+  }
 
   // One MAC address at two routers at once, and then a neighbour's clean stop.
   for (int round = 0; round < 6; ++round) {

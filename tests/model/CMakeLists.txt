@@ -48,6 +48,9 @@ set(unheard_renewal --resident --late --apart --unheard --requests 1 --crashes 1
 holds(unheard_renewal ${unheard_renewal})
 set(unready_renewal --apart --stranded --rebooted --unready --unlisted --requests 2 --stale-requests 1)
 holds(unready_renewal ${unready_renewal})
+set(challenge_after_a_release --resident --requests 2 --releases 1 --challenges 1)
+holds(challenge_after_a_release ${challenge_after_a_release} --stale-requests 1)
+holds(challenge_in_a_split --apart --stranded --requests 1 --stale-requests 1 --releases 1 --challenges 1)
 
 function(fails_without safeguard)
   add_test(NAME model.without_${safeguard} COMMAND tidemesh-model --without ${safeguard} --most-states 20000000 ${ARGN})
@@ -72,6 +75,7 @@ fails_without(dated_decline ${renewal_crosses_a_decline})
 fails_without(long_rest ${unheard_renewal})
 fails_without(kept_lapse ${unheard_renewal})
 fails_without(kept_rank ${unready_renewal})
+fails_without(remembered_end ${challenge_after_a_release})
 
 add_test(NAME model.without_a_guard_on_endings COMMAND tidemesh-model --unguarded --resident --requests 1 --late-declines 1)
 set_tests_properties(model.without_a_guard_on_endings PROPERTIES PASS_REGULAR_EXPRESSION ": invariant 2")

@@ -27,7 +27,8 @@ const std::map<std::string, Safeguard> kSafeguards{{"reservation", Safeguard::re
                                                    {"dated_decline", Safeguard::dated_decline},
                                                    {"long_rest", Safeguard::long_rest},
                                                    {"kept_lapse", Safeguard::kept_lapse},
-                                                   {"kept_rank", Safeguard::kept_rank}};
+                                                   {"kept_rank", Safeguard::kept_rank},
+                                                   {"remembered_end", Safeguard::remembered_end}};
 
 int run(int count, char** arguments) {
   CLI::App app{"Search every state of the ownership rules within a budget. Exits 1 at a fault."};
@@ -44,6 +45,7 @@ int run(int count, char** arguments) {
   budget("--releases", bounds.budget.releases);
   budget("--late-releases", bounds.budget.late_releases);
   budget("--late-declines", bounds.budget.late_declines);
+  budget("--challenges", bounds.budget.challenges);
   budget("--timeouts", bounds.budget.timeouts);
   budget("--recalls", bounds.budget.recalls);
   budget("--rejoins", bounds.budget.rejoins);

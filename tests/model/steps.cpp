@@ -1,6 +1,7 @@
 #include "model/steps.hpp"
 
 #include "model/turn.hpp"
+#include "ownership/endings.hpp"
 
 namespace tidemesh::model {
 namespace {
@@ -180,6 +181,7 @@ class Steps {
   void of_the_network() const;
   void of_router(Index index) const;
   void of_phone(Index index, Index at) const;
+  void of_challenger(Index index, Index at) const;
   void of_time() const;
 
  private:
@@ -294,6 +296,7 @@ void Steps::of_phone(Index index, Index at) const {
   const Phone& phone = world_.phones[index];
   // Phones that have done nothing are alike, so they begin in order.
   if (!world_.routers[at]->up || (index > 0 && world_.phones[index - 1].request.transaction == 0)) return;
+  of_challenger(index, at);
   const auto asks = [&](Kind kind, std::optional<Ipv4> address) {
     return [=, this](World& next) { request(next, bounds_, index, at, kind, address); };
   };
@@ -336,6 +339,30 @@ void Steps::of_phone(Index index, Index at) const {
        &Budget::late_releases);
   take({"phone {}'s decline waits in router {}", index, at}, ends_unread(Claim::State::declined),
        &Budget::late_declines);
+}
+
+// The ruling goes by this router's own table, which may be further behind than that of the winner's router.
+void Steps::of_challenger(Index index, Index at) const {
+  if (world_.left.challenges == 0) return;
+  for (uint32_t number = 0; number < kAddresses; ++number) {
+    const Ipv4 address = address_at(number);
+    World scratch = world_;
+    const Turn view(scratch, bounds_, at);
+    const table::Standing standing = view.standing(mac_of(index), address);
+    if (!standing.barred()) continue;
+    const Mac winner = standing.rival.value().phone;
+    if (!ownership::seems_unused(view.claims_of(winner), address, world_.now)) continue;
+    take(
+        {"phone {} challenges a silent winner at router {}", index, at},
+        [&](World& next) {
+          Turn turn(next, bounds_, at);
+          ownership::give_way(turn, winner, address, mac_of(index));
+          if (const auto rival = turn.standing(mac_of(index), address);
+              rival.barred() && rival.rival.value().phone == winner)
+            next.fault = "13: a winner that gave way still bars its challenger";
+        },
+        &Budget::challenges);
+  }
 }
 
 void Steps::of_time() const {

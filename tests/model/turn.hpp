@@ -48,7 +48,7 @@ class Turn final : public ownership::Environment {
   std::vector<RouterId> nearest_first() const override { return ring().predecessors(self(), 2 * kRouters); }
   bool unlisted(Mac /*phone*/) const override { return bounds_.unlisted; }
   bool saving(Ipv4 address) const override;
-  bool still_tentative(const access::LeaseRequest& /*request*/) const override { return true; }
+  bool may_promote_unseen() const override { return false; }
   bool quorum_in_reach() const override { return ready() && !nearest_first().empty(); }
   bool merging() const override { return false; }
   uint32_t random(uint32_t bound) override;

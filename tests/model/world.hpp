@@ -25,6 +25,7 @@ struct Budget {
   uint8_t releases = 0;
   uint8_t late_releases = 0;  // a RELEASE waits in its router, while all else goes on
   uint8_t late_declines = 0;
+  uint8_t challenges = 0;    // a winner that seems unused gives way, whether or not its phone is only asleep
   uint8_t timeouts = 0;      // a short timer fires, however little time has passed
   uint8_t recalls = 0;       // a steward's Recall is not lost
   uint8_t rejoins = 0;       // a steward asks a router that is back from a split. No invariant rests on that.
@@ -35,8 +36,8 @@ struct Budget {
   uint8_t waits = 0;       // seconds pass, while messages and news stand still
   uint8_t ages = 0;        // most of a lease passes, once news has reached every router that it can
   auto fields() {
-    return std::tie(requests, stale_requests, offers, releases, late_releases, late_declines, timeouts,
-                    recalls, rejoins, failed_saves, crashes, lost_disks, cuts, waits, ages);
+    return std::tie(requests, stale_requests, offers, releases, late_releases, late_declines, challenges,
+                    timeouts, recalls, rejoins, failed_saves, crashes, lost_disks, cuts, waits, ages);
   }
 };
 

@@ -352,26 +352,30 @@ TEST_F(OneClock, ShortensNoRunningLeaseThoughTheWallClockJumps) {
   EXPECT_LT(lease(0, *gone).remaining, 49min);
 }
 
-using OneClockExpectedToFail = OneClock;
+// The firm lease's phone sleeps through the merge at router 9, and its rival is at router 0.
+struct OneWrongClock : OneClock, testing::WithParamInterface<size_t> {};
 
-TEST_F(OneClockExpectedToFail, ThatIsWrongAmongRightOnesCostsNoFirmLeaseItsAddress) {
-  for (size_t index = 1; index < 9; ++index) {
-    posts[index].clock = [this] {
-      return OutsideTime{now().time_since_epoch(), synchronised, boot, now().time_since_epoch()};
+TEST_P(OneWrongClock, AmongRightOnesCostsNoFirmLeaseItsAddress) {
+  for (size_t index = 0; index < posts.size(); ++index) {
+    posts[index].clock = [this, index] {
+      const Duration error = index == GetParam() ? wall_error : 0s;
+      return OutsideTime{now().time_since_epoch() + error, synchronised, boot, now().time_since_epoch()};
     };
   }
   run(61s);
-  gone->awake = true;
-  meet_a_rival_after(2s);
+  const Phone& rival = meet_a_rival_after(2s);
   roam(*gone, 9);
   run(3s);
   ASSERT_TRUE(lease(9, *gone).holder);
   wall_error = 2h;
   synchronised = true;
   run(10s);
-  const bool kept = lease(9, *gone).holder;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept), "kept");
+  greet(rival);
+  run(10s);
+  EXPECT_TRUE(lease(9, *gone).holder);
 }
+
+INSTANTIATE_TEST_SUITE_P(AtEitherPhonesRouter, OneWrongClock, testing::Values(0, 9));
 
 // In a split, a firm lease runs out during a power cut, and its rival's does not.
 struct RightClocks : Street {
@@ -434,10 +438,8 @@ TEST_F(RightClocks, LetNoDeadLeaseRenumberARivalThatAsksBeforeItsRouterIsReady) 
   EXPECT_TRUE(hosts(11, *rival));
 }
 
-using RightClocksExpectedToFail = RightClocks;
-
 // The first power cut begins an era of which the rival's router has no landmark.
-TEST_F(RightClocksExpectedToFail, LetNoDeadLeaseOfAnotherEraBeatItsRival) {
+TEST_F(RightClocks, LetNoDeadLeaseOfAnotherEraBeatItsRival) {
   black_out_the_first(10, 2s);
   run(20s);
   grant_twice();
@@ -445,8 +447,8 @@ TEST_F(RightClocksExpectedToFail, LetNoDeadLeaseOfAnotherEraBeatItsRival) {
   run(10s);
   mend(9);
   run(10s);
-  const bool kept = lease(11, *rival).holder;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept), "kept");
+  EXPECT_TRUE(lease(11, *rival).holder);
+  EXPECT_EQ(rival->thrown_off, 0);
 }
 
 // A router that starts alone, with no clock, cannot tell how long it was off.

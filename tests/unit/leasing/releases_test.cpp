@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "unit/roaming/street.hpp"
 
@@ -115,9 +114,7 @@ TEST_F(Releases, TheAddressStaysTakenThroughABlackout) {
   EXPECT_TRUE(holds(guest));
 }
 
-using ReleasesExpectedToFail = Releases;
-
-TEST_F(ReleasesExpectedToFail, AReleasedLeaseBarsNoPhoneFromAcrossASplit) {
+TEST_F(Releases, AReleasedLeaseBarsNoPhoneFromAcrossASplit) {
   cut(7);
   run(6s);
   Phone& walker = join(1, address(500), 0);
@@ -127,8 +124,25 @@ TEST_F(ReleasesExpectedToFail, AReleasedLeaseBarsNoPhoneFromAcrossASplit) {
   run(12s);
   roam(walker, 8);
   run(3s);
-  const bool served = hosts(8, walker);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(served), "served");
+  EXPECT_TRUE(hosts(8, walker));
+  ask_for_lease(walker);
+  EXPECT_TRUE(run_until(4s, [&] { return walker.acks == 2; }));
+  mend(7);
+  run(10s);
+  EXPECT_TRUE(holds(walker));
+  EXPECT_EQ(walker.thrown_off, 0);
+}
+
+// The first phone may have asked for it again, at a router whose news is slow.
+TEST_F(Releases, APhoneThatNamesAReleasedAddressGetsItOnlyTentatively) {
+  Phone& gone = join(1, address(500), 0);
+  run(5s);
+  release(gone);
+  gone.awake = false;
+  run(5s);
+  const Phone& next = join(2, gone.address, 5);
+  EXPECT_EQ(lease(5, next).state, LeaseView::State::tentative);
+  EXPECT_EQ(lease(5, next).granted, 0U);
 }
 
 using Declines = Releases;
@@ -365,6 +379,7 @@ TEST_F(Street, APhoneRenewsThoughAnotherAddressHasOnlyItsReleasedClaimAndARivals
   Phone& walker = join(1, address(100), 0);
   const Phone& rival = join(2, address(100), 2);
   send(rival, Dhcp{.type = DhcpType::release, .from = rival.mac, .ciaddr = rival.address}.frame());
+  send(walker, Dhcp{.type = DhcpType::release, .from = walker.mac, .ciaddr = walker.address}.frame());
   join(1, address(200), 0);
   mend(1);
   run(15s);

@@ -80,7 +80,7 @@ class Counter : public testing::Test, public Environment {
   std::vector<RouterId> nearest_first() const override { return seats.predecessors(kSelf, 9); }
   bool unlisted(Mac /*phone*/) const override { return false; }
   bool saving(Ipv4 /*address*/) const override { return false; }
-  bool still_tentative(const LeaseRequest& /*request*/) const override { return false; }
+  bool may_promote_unseen() const override { return true; }
   bool quorum_in_reach() const override { return routes_to_ten; }
   bool merging() const override { return in_a_merge; }
   uint32_t random(uint32_t bound) override { return ++draws % bound; }

@@ -106,7 +106,7 @@ TEST_F(UnleasedExpectedToFail, AnIdlePhoneWithALeaseAcrossASplitAndNoPrefixGetsN
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(posts[0].router->leases(guest.mac).empty()), "leases");
 }
 
-TEST_F(UnleasedExpectedToFail, AWinnerWithOnlyIpv6ThatHasTakenAnotherPrefixLeavesItsRivalTheFirst) {
+TEST_F(Unleased, AWinnerWithOnlyIpv6ThatHasTakenAnotherPrefixLeavesItsRivalTheFirst) {
   // The address is router 1's, so neither lease has a generation, and the lower MAC address wins.
   cut(0);
   cut(1);
@@ -131,8 +131,7 @@ TEST_F(UnleasedExpectedToFail, AWinnerWithOnlyIpv6ThatHasTakenAnotherPrefixLeave
   ASSERT_TRUE(hosts(1, winner, second));
   mend(0);
   run(10s);
-  const bool kept = holds(rival);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept), "kept");
+  EXPECT_TRUE(holds(rival));
 }
 
 }  // namespace

@@ -1,0 +1,82 @@
+#include "unit/roaming/street.hpp"
+
+namespace tidemesh::roaming::test {
+namespace {
+
+// Two phones are given one address across a split. The one at router 0 has it firmly.
+struct Challenges : Street {
+  Challenges() : Street(12) {
+    cut(9);
+    run(10s);
+    winner = &join(1, kShared, 0);
+    run(3s);
+    ask_for_lease(*winner);
+    run(3s);
+    EXPECT_EQ(lease(0, *winner).state, LeaseView::State::firm);
+    rival = &join(2, kShared, 11);
+    run(5s);
+  }
+  void merge() {
+    mend(9);
+    run(10s);
+  }
+  bool rival_keeps_it() const {
+    return rival->thrown_off == 0 && hosts(11, *rival) && lease(0, *rival).holder;
+  }
+  void take_another_lease() {
+    join(1, address(700), 3);
+    run(1s);
+  }
+
+  const Ipv4 kShared = address(500);
+  Phone* winner = nullptr;
+  Phone* rival = nullptr;
+};
+
+TEST_F(Challenges, ASleeperWithOneLeaseKeepsIt) {
+  winner->awake = false;
+  merge();
+  EXPECT_TRUE(lease(11, *winner).holder);
+  EXPECT_GT(rival->thrown_off, 0);
+}
+
+TEST_F(Challenges, ASleeperThatHasTakenAnotherLeaseGivesWayThoughItsRouterHasRestarted) {
+  take_another_lease();
+  winner->awake = false;
+  start(3);
+  run(10s);
+  merge();
+  EXPECT_TRUE(rival_keeps_it());
+}
+
+TEST_F(Challenges, AWinnerThatAnswersFromItsEarlierLeaseKeepsIt) {
+  take_another_lease();
+  winner->address = kShared;
+  merge();
+  EXPECT_TRUE(lease(11, *winner).holder);
+  EXPECT_GT(rival->thrown_off, 0);
+}
+
+TEST_F(Challenges, AWinnerThatAnswersFromAnotherLeaseGivesWayThoughThatIsTheEarlier) {
+  take_another_lease();
+  join(1, kShared, 3);
+  winner->address = address(700);
+  merge();
+  EXPECT_TRUE(rival_keeps_it());
+}
+
+TEST_F(Challenges, ALoserIsThrownOffAfterTwoSecondsIfTheWinnersRouterNeverAnswers) {
+  rival->awake = false;
+  tell(11, *rival, StationEvent::disconnected);
+  run(5s);
+  merge();
+  // Its neighbours go on hearing it, so it stays in reach.
+  carries = [](size_t from, size_t to, bool multicast) { return multicast || from != 1 || to != 0; };
+  rival->awake = true;
+  roam(*rival, 11);
+  EXPECT_FALSE(run_until(1900ms, [&] { return rival->thrown_off > 0; }));
+  EXPECT_TRUE(run_until(400ms, [&] { return rival->thrown_off > 0; }));
+}
+
+}  // namespace
+}  // namespace tidemesh::roaming::test
