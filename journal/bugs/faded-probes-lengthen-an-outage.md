@@ -12,3 +12,9 @@ the deadline, and the next three faded on the links. The check left faded probes
 **Cost.** A probe that fades on its way to a black hole can shorten an outage by its interval.
 
 **Test.** `RoamReached.EndsAnOutageAtTheFirstOfTheProbesThatOnlyFaded`.
+
+## Since: overdue probes do not fade
+
+That rule gave the routers the benefit of the doubt for up to four probes, or 0.8 s, though a faded probe shows nothing either way. It is gone. The lab now removes the doubt instead:
+from an arrival's sixth probe on, a link that would lose one by chance tries again. Earlier probes fade as before, so the figures for quick roams are unchanged.
+The test is now `RoamReached.EndsAnOutageOnlyAtAProbeThatArrives`.

@@ -9,8 +9,10 @@ namespace {
 
 // After a roam Linux loses its first request for the gateway, and repeats it after this long.
 constexpr Duration kLinuxSilence = 1s;
-// An access point's list gives whole seconds, and routers' clocks are nearly one more apart.
-constexpr Duration kDatingError = 2s;
+// Two routers can order sightings that are further apart than a message takes between them. An access point's
+// list gives whole seconds, and one that is read at a start may be out by that much at each.
+constexpr Duration kDatingError = 100ms;
+constexpr Duration kListsError = 2s;
 
 // The phone walked across a split that has just healed, so the far side brings a rival location.
 bool location_in_doubt(const Inquiry& inquiry, PhoneIndex phone, const Stay& stay, Duration t) {
@@ -123,38 +125,33 @@ Duration findable_from(const Ledger& ledger, const Hold& hold, Duration t) {
 }
 
 bool order_in_doubt(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {
-  const PhoneIndex phone = hold.phone;
-  const Ipv4 address = hold.address;
   const Timeline& timeline = inquiry.timeline;
   const Duration since = t - timeline.merge_limit();
-  // Another router dated the phone's location just before it came here.
-  const auto just_before = [&](const Sight* sight) {
-    return (sight->saw == Saw::associated || sight->saw == Saw::ack) && sight->router != stay.router &&
-           stay.begin - kDatingError - timeline.slack() < sight->t && sight->t <= stay.begin;
+  const auto started_since = [&](RouterIndex router, Duration then) {
+    const Spell* spell = timeline.spell_at(router, t);
+    return spell != nullptr && then < spell->booted;
   };
-  // Another router has just started, and finds it in a list from a visit that went unheard.
-  const auto listed = [&](const Stay& earlier) {
-    const Duration heard = timeline.running_from(earlier.router, earlier.begin);
-    return earlier.router != stay.router && earlier.begin < stay.begin && stay.begin < heard &&
-           since < heard && heard <= t;
+  // A router's start begins a new stay, though the phone has not moved.
+  const Stay* first = &stay;
+  while (previous_router(inquiry.ledger, hold.phone, *first) == stay.router) --first;
+  const auto in_doubt = [&](const Stay& earlier) {
+    if (earlier.router == stay.router || earlier.begin >= stay.begin) return false;
+    // Only news can take the route: the arrival itself, a start, or a merge.
+    const bool steady = timeline.together(earlier.router, stay.router, since, t);
+    if (steady && stay.begin <= since) return false;
+    const bool listed =
+        started_since(earlier.router, earlier.begin) || started_since(stay.router, first->begin);
+    const Duration error = (listed ? kListsError : kDatingError) + timeline.slack();
+    const auto just_before = [&](const Sight* sight) {
+      return (sight->saw == Saw::associated || sight->saw == Saw::ack) && sight->router == earlier.router &&
+             first->begin - error < sight->t && sight->t <= stay.begin;
+    };
+    // Its location has come, and the router itself is out of reach again.
+    const bool lost = !timeline.together(earlier.router, stay.router, t - timeline.reach_limit(), t) &&
+                      timeline.ever_together(earlier.router, stay.router, since, t);
+    return lost || std::ranges::any_of(inquiry.ledger.sights(hold.phone), just_before);
   };
-  // Its last router, which has yet to hear that it left, takes the route back from a rival.
-  const auto rival = [&](PhoneIndex other) {
-    return other != phone && std::ranges::any_of(inquiry.ledger.uses(other), [&](const Use& use) {
-             return use.address == address && use.begin < t && since < use.end;
-           });
-  };
-  const RouterIndex last = previous_router(inquiry.ledger, phone, stay);
-  const bool uninformed =
-      last != kNone && last != stay.router &&
-      (t - timeline.reach_limit() < stay.begin ||
-       !timeline.ever_together(last, stay.router, stay.begin, std::max(stay.begin, since)));
-  if (uninformed && std::ranges::any_of(inquiry.ledger.users_of(address), rival)) return true;
-  const Spell* spell = timeline.spell_at(stay.router, t);
-  const bool news = since < stay.begin || (spell != nullptr && since < spell->begin);
-  return (news && std::ranges::any_of(inquiry.ledger.sights(phone), just_before)) ||
-         std::ranges::any_of(inquiry.ledger.stays(phone), listed) ||
-         location_in_doubt(inquiry, phone, stay, t);
+  return std::ranges::any_of(inquiry.ledger.stays(hold.phone), in_doubt);
 }
 
 bool address_in_doubt(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {

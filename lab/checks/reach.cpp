@@ -41,7 +41,7 @@ class Stretch {
     for (auto lost = probes_.begin(); lost != probes_.end();) {
       const auto next =
           std::find_if(lost, probes_.end(), [](const Probe& probe) { return probe.arrived != kLost; });
-      const Duration over = next != probes_.end() ? end_of({lost, next}, *next) : probes_.back().sent + 1us;
+      const Duration over = next != probes_.end() ? next->arrived : probes_.back().sent + 1us;
       const bool leading = lost == probes_.begin() && from_the_start;
       const Duration due =
           std::max(findable_ + limit(findable_),
@@ -57,14 +57,6 @@ class Stretch {
 
  private:
   Duration limit(Duration t) const { return inquiry_.timeline.reach_limit(t); }
-
-  // A few probes that only faded just before one arrived do not show that the outage went on.
-  static Duration end_of(std::span<const Probe> lost, const Probe& next) {
-    const size_t faded =
-        std::find_if_not(lost.rbegin(), lost.rend(), std::mem_fn(&Probe::faded)) - lost.rbegin();
-    if (faded == 0 || faded >= kFewestLost) return next.arrived;
-    return lost.last(faded).front().sent + (next.arrived - next.sent);
-  }
 
   void count_roam(std::span<const Probe>::iterator first) {
     const Duration waited = (first != probes_.end() ? first->arrived : probes_.back().sent) - findable_;

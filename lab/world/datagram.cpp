@@ -13,7 +13,7 @@ constexpr size_t kReplaysAt = 16;
 Buffer datagram_frame(const Packet& header, const Datagram& datagram, size_t bytes) {
   Writer out;
   out.u32(datagram.id.phone).u32(datagram.id.series).u32(datagram.id.number).u32(datagram.receiver);
-  out.u8(datagram.replays).u8(datagram.upstream << 1 | datagram.traced);
+  out.u8(datagram.replays).u8(datagram.overdue << 2 | datagram.upstream << 1 | datagram.traced);
   if (datagram.port != 0) out.u16(datagram.port);
   if (bytes > out.size()) out.zeros(bytes - out.size());
   if (datagram.port != 0) {
@@ -46,6 +46,7 @@ std::optional<Datagram> parse_datagram(const Packet& packet) {
   datagram.receiver = in.u32();
   datagram.replays = in.u8();
   const uint8_t flags = in.u8();
+  datagram.overdue = (flags & 4) != 0;
   datagram.upstream = (flags & 2) != 0;
   datagram.traced = (flags & 1) != 0;
   if (port != 0) datagram.port = in.u16();

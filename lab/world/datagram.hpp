@@ -33,6 +33,7 @@ struct Datagram {
   uint8_t replays = 0;
   uint16_t port = 0;          // the phone's, if it is on a Connection
   uint16_t outside_port = 0;  // what stands for that in its header
+  bool overdue = false;       // a verdict may hang on it, so no link loses it by chance
 };
 
 inline uint16_t ephemeral_port(uint32_t count) { return 49152 + count % 16384; }

@@ -463,7 +463,17 @@ Datagram Prober::record(Task& task, Time when, RouterIndex from, PhoneIndex rece
       task.series.upstream && task.series.ipv6 &&
       phone_.stack().address6() != address_in(plan_.pool.subnet_of(address), phone_.mac());
   log.sent.push_back({id, from, address, when - Time{}, off_prefix, task.connection.outside.uplink});
-  return {id, task.series.upstream, traced, receiver, 0, task.connection.port, task.connection.outside.port};
+  // These are far apart, so one that faded would leave it open whether the phone was reached in time.
+  constexpr uint32_t kFirstOverdue = 5;
+  const bool sparse = task.series.kind == Kind::arrival || task.series.kind == Kind::stay;
+  return {id,
+          task.series.upstream,
+          traced,
+          receiver,
+          0,
+          task.connection.port,
+          task.connection.outside.port,
+          sparse && id.number >= kFirstOverdue};
 }
 
 size_t Prober::bytes_of(const Task& task) const {

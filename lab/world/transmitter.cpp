@@ -7,6 +7,11 @@ namespace {
 
 constexpr uint32_t kRadioSeeds = 2;
 
+bool is_overdue_probe(Bytes frame) {
+  const auto probe = is_control(frame) ? std::nullopt : parse_datagram(parse_packet(frame).value());
+  return probe && probe->overdue;
+}
+
 }  // namespace
 
 bool is_control(Bytes frame) {
@@ -34,8 +39,17 @@ Channel::Fate Transmitter::launch(Outlet& outlet, Bytes frame) {
   LinkSpec link = truth.link(outlet.link);
   // A router with no power acknowledges nothing, so every retry is spent.
   link.up = link.up && truth.state(outlet.to) != RouterState::off;
-  return outlet.channel.send(site_.shard().now(), link, frame.size(), !destination_of(frame).multicast(),
-                             random_);
+  const auto send = [&] {
+    return outlet.channel.send(site_.shard().now(), link, frame.size(), !destination_of(frame).multicast(),
+                               random_);
+  };
+  Channel::Fate fate = send();
+  while (fate.faded && is_overdue_probe(frame)) {
+    const auto spent = fate.attempts;
+    fate = send();
+    fate.attempts += spent;
+  }
+  return fate;
 }
 
 void Transmitter::settle(Outlet& outlet, Bytes frame, const Channel::Fate& fate) {

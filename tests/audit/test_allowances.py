@@ -348,13 +348,17 @@ def test_a_cut_beside_a_router_excuses_it_until_a_packet_shows_its_way(shown: bo
     assert fails("roam_reached.probe", record) == shown
 
 
-@pytest.mark.parametrize("uplinks", [[0], [0, 11]])
-def test_a_packet_that_leaves_by_one_uplink_shows_no_way_to_another(uplinks: list[int]) -> None:
+@pytest.mark.parametrize("own_exit, excused", [(0, False), (11, True)])
+def test_a_packet_that_leaves_by_one_uplink_shows_the_way_to_that_one_alone(own_exit: int,
+                                                                            excused: bool) -> None:
     record = promenade()
-    record.uplinks = uplinks
+    record.uplinks = [0, 11]
     record.faults.insert(-1, Fault(57.1, "cut", 4, 5))
     record.probes = [probe(t, 0, INTERNET, 4, INTERNET, t != 57.5) for t in (56, 57.2, 57.5, 58)]
-    assert fails("roam_reached.internet", record) == (uplinks == [0])
+    if own_exit == 11:
+        record.probes.insert(0, Probe(50, 0, INTERNET, 4, INTERNET, 11, tuple(range(4, 12))))
+        record.probes[1:] = [sent._replace(source=1) if sent.arrived else sent for sent in record.probes[1:]]
+    assert fails("roam_reached.internet", record) != excused
 
 
 @pytest.mark.parametrize("echoes", [1, 2])
@@ -516,6 +520,14 @@ def test_addresses_that_rest_beyond_a_merge_may_fill_the_pool(read_at: int, aske
     rows = [Lease(f"100.64.0.{host}", 5, "revoked", False, 0, -1) for host in range(5, 255)]
     said(read_at, 11, rows)(record)
     seen(*(Sight(t, 4, "asked", 3) for t in range(asked, 59)))(record)
+    assert fails("small_fragment.served", record) != excused
+
+
+@pytest.mark.parametrize("asked, excused", [(42, True), (58, True), (62, False)])
+def test_leases_that_ran_out_fill_the_pool_until_every_router_has_been_heard(asked: int, excused: bool) -> None:
+    record = correct()
+    said(26, 3, [Lease(f"100.64.0.{host}", 5, "firm", True, 1, -1) for host in range(5, 255)])(record)
+    seen(*(Sight(t, 4, "asked", 3) for t in range(asked, asked + 8)))(record)
     assert fails("small_fragment.served", record) != excused
 
 

@@ -5,9 +5,10 @@ import functools
 import itertools
 from collections import defaultdict
 
-from .record import INTERNET, Fault, Record
+from .record import INTERNET, Fault, Probe, Record
 
 SEEN_S = 3  # on each side of a fault
+KEPT_S = 10  # by a flow that is idle, with room to spare
 
 
 def lies_on(path: tuple[int, ...], fault: Fault) -> bool:
@@ -25,16 +26,28 @@ class Ways:
             for step, router in enumerate(probe.path):
                 ways[router, probe.goal].append((probe.t, tuple(probe.path[step:])))
         self._uplinks = record.uplinks
+        self._exits: dict[tuple[int, bool], list[Probe]] = defaultdict(list)  # a phone's probes are one flow
+        for probe in record.probes:
+            if probe.goal == INTERNET and probe.arrived and not probe.forbidden:
+                self._exits[probe.source, probe.ipv6].append(probe)
         self.hit = functools.cache(self._hit)
 
-    def unseen_beside(self, router: int, goal: int, fault: Fault, t: float) -> bool:
-        """One of the router's own links was cut, and no packet has shown since that its way is another.
-        It has a way to each uplink, since a flow keeps its exit."""
-        seen = self._seen[router, goal]
-        first, last = (bisect.bisect(seen, at, key=lambda way: way[0]) for at in (fault.t, t))
-        ends = {*self._uplinks} if goal == INTERNET else {goal}
-        return fault.what == "cut" and router in (fault.router, fault.peer) and fault.t < t \
-            and bool(ends - {router, *(path[-1] for _, path in seen[first:last])})
+    def _ends_of(self, probe: Probe) -> set[int]:
+        """A flow keeps its exit, so it is the one that it had just before and after, if it had any."""
+        if probe.goal != INTERNET:
+            return {probe.goal}
+        flow = self._exits[probe.source, probe.ipv6]
+        after = bisect.bisect(flow, probe.t, key=lambda each: each.t)
+        known = after > 0 and flow[after - 1].t > probe.t - KEPT_S
+        return {each.at for each in flow[after - 1:after + 1]} if known else {*self._uplinks}
+
+    def unseen_beside(self, probe: Probe, fault: Fault) -> bool:
+        """A link of the router where it died was cut, and no packet has shown since that its way is another."""
+        router = probe.path[-1]
+        seen = self._seen[router, probe.goal]
+        first, last = (bisect.bisect(seen, at, key=lambda way: way[0]) for at in (fault.t, probe.t))
+        return fault.what == "cut" and router in (fault.router, fault.peer) and fault.t < probe.t \
+            and bool(self._ends_of(probe) - {router, *(path[-1] for _, path in seen[first:last])})
 
     def _hit(self, start: int, goal: int, fault: Fault) -> bool:
         """A fault counts as a hit unless packets went that way before and after it, and none by its place."""

@@ -16,6 +16,7 @@ DECLINED_S = 600
 SERVED_S = 6  # of the router's healthy time
 PROMISED_S = 10  # the manual's limit, which holds where routers are slow or starting
 REST_S = 10  # before an ended lease's address is used again
+LONG_REST_S = 180  # of one that ran out, while a router that may have renewed it is unheard
 CLOCK_WRITTEN_S = 60  # by an idle router
 OFFERS = 3  # addresses that may be set aside, which no table shows
 ROOMY = 5  # addresses for each row of a table
@@ -365,4 +366,9 @@ def may_be_full(case: Inquiry, first: Sight, last: Sight) -> bool:
     gone = long_gone(case.truth, stayed | epoch.fragment[last.router], first.t, last.t)
     wiped = in_doubt(case.record, case.truth, first.t, last.t)
     taken = {row.address for table in tables for row in table.leases}
+    lately = case.truth.during(max(first.t, last.t - PROMISED_S) - MERGE_S - ASKING_S, last.t)
+    if any(len(each.fragment[last.router]) < case.record.routers for each in lately):
+        taken |= {row.address for router in epoch.fragment[last.router]
+                  for table in case.readings(router, since - LONG_REST_S, last.t)
+                  for row in table.leases if row.state != "revoked"}
     return len(share_of(case.record, stayed | gone, wiped) - taken) <= OFFERS

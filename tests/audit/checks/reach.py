@@ -75,15 +75,16 @@ def exits(case: Inquiry, router: int, t: float) -> list[int]:
     return [uplink for uplink in case.record.uplinks if plugged(uplink) and case.joined(router, uplink, t)]
 
 
-def blows(case: Inquiry, start: int, goal: int, t: float, taken: tuple[int, ...] = ()) -> list[Fault]:
+def blows(case: Inquiry, start: int, goal: int, t: float, probe: Probe | None = None) -> list[Fault]:
     """The faults that restart the deadline between two routers: those that hit their path.
 
-    Routes may just have turned a packet off the usual path, so the one that it has `taken` counts too.
+    Routes may just have turned a packet off the usual path, so the one that the probe took counts too.
     """
+    taken = probe.path if probe else ()
     faults = case.record.faults
     first, last = (bisect.bisect(faults, at, key=lambda fault: fault.t) for at in (t - ROAM_S, t + FLIGHT_S))
     return [fault for fault in faults[first:last] if (goal == INTERNET or fault.what not in UPSTREAM)
-            and (lies_on(taken, fault) or taken and case.ways.unseen_beside(taken[-1], goal, fault, t)
+            and (lies_on(taken, fault) or probe and taken and case.ways.unseen_beside(probe, fault)
                  or any(case.ways.hit(router, goal, fault) for router in (start, *taken[-1:])))]
 
 
@@ -105,7 +106,7 @@ def check_reach(case: Inquiry) -> None:
         if not (exits(case, start, t) if goal == INTERNET
                 else owed(case, probe.target, t) and case.joined(start, goal, t)):
             continue
-        hits = blows(case, start, goal, t, probe.path)
+        hits = blows(case, start, goal, t, probe)
         if not hits and jammed(case, t):
             missed[phone, goal] = 0 if probe.at >= 0 else missed[phone, goal] + 1
             case.require("roam_reached.full_links", missed[phone, goal] < JAMMED_OUTAGE, t,

@@ -39,12 +39,12 @@ TEST(RoamReached, DoesNotBlameRoutersForProbesThatFaded) {
   }
 }
 
-TEST(RoamReached, EndsAnOutageAtTheFirstOfTheProbesThatOnlyFaded) {
-  expect_deadline(22s, [](Duration routed) {
+TEST(RoamReached, EndsAnOutageOnlyAtAProbeThatArrives) {
+  expect_deadline(22s, [](Duration reached) {
     Trial trial(12);
-    trial.roams(5, routed + 400ms);
+    trial.roams(5, reached);
     for (Probe& probe : trial.record.series[0].probes)
-      probe.faded = probe.sent >= routed - 100ms && probe.arrived == kLost;
+      probe.faded = probe.sent >= reached - 400ms && probe.arrived == kLost;
     return trial.violations(Check::roam_reached);
   });
 }

@@ -243,13 +243,13 @@ TEST(AddressKept, LetsASleeperBeThrownOffOnceIfItWasAtAnotherRouterJustBefore) {
     }
     return trial.violations(Check::address_kept);
   };
-  EXPECT_EQ(violations(true, 1900ms, 1), 0);
-  EXPECT_EQ(violations(true, 2100ms, 1), 1);
-  EXPECT_EQ(violations(false, 100ms, 1), 1);
-  EXPECT_EQ(violations(true, 100ms, 2), 1);
+  EXPECT_EQ(violations(true, 90ms, 1), 0);
+  EXPECT_EQ(violations(true, 110ms, 1), 1);
+  EXPECT_EQ(violations(false, 50ms, 1), 1);
+  EXPECT_EQ(violations(true, 50ms, 2), 1);
 }
 
-TEST(AddressKept, LetsASleeperBeThrownOffOnlyJustAfterTheStartOfARouterThatMissedItsVisit) {
+TEST(AddressKept, LetsASleeperBeThrownOffJustAfterAStartIfAListCannotDateItsVisit) {
   const auto violations = [](Duration visit, Duration thrown_off) {
     Trial trial(4, R"({"t": 14, "do": "sleep", "phone": 0, "seconds": 60}
 {"t": 20, "do": "kill", "routers": [3], "power": false}
@@ -261,38 +261,47 @@ TEST(AddressKept, LetsASleeperBeThrownOffOnlyJustAfterTheStartOfARouterThatMisse
     trial.sees(thrown_off, 0, 1, Saw::deauth);
     return trial.violations(Check::address_kept);
   };
-  EXPECT_EQ(violations(22s, 45s), 0);
-  EXPECT_EQ(violations(22s, 39s), 1);
-  EXPECT_EQ(violations(22s, 60s), 1);
-  EXPECT_EQ(violations(16s, 45s), 1);
+  EXPECT_EQ(violations(24100ms, 45s), 0);
+  EXPECT_EQ(violations(24100ms, 39s), 1);
+  EXPECT_EQ(violations(24100ms, 60s), 1);
+  EXPECT_EQ(violations(23900ms, 45s), 1);
 }
 
-TEST(AddressKept, LetsASleeperBeThrownOffForARivalOnlyUntilItsLastRouterKnowsThatItLeft) {
-  const auto violations = [](bool rival, Duration thrown_off) {
-    Trial trial(3, R"({"t": 14, "do": "sleep", "phone": 0, "seconds": 60})");
-    trial.stands(5s, 0, 0);
-    trial.acks(10s, 0, 0);
-    trial.spreads(10s, 10s);
-    if (rival) trial.stands(29s, 1, 1);
-    trial.stands(30s, 0, 2);
-    trial.sees(thrown_off, 0, 2, Saw::deauth);
-    return trial.violations(Check::address_kept);
-  };
-  EXPECT_EQ(violations(true, 31s), 0);
-  EXPECT_EQ(violations(true, 33s), 1);
-  EXPECT_EQ(violations(false, 31s), 1);
+TEST(AddressKept, LetsNoSleeperBeThrownOffForARivalThatHasNoClaim) {
+  Trial trial(3, R"({"t": 14, "do": "sleep", "phone": 0, "seconds": 60})");
+  trial.stands(5s, 0, 0);
+  trial.acks(10s, 0, 0);
+  trial.spreads(10s, 10s);
+  trial.stands(29s, 1, 1);
+  trial.stands(30s, 0, 2);
+  trial.sees(31s, 0, 2, Saw::deauth);
+  EXPECT_EQ(trial.violations(Check::address_kept), 1);
 }
 
-TEST(AddressKept, LetsASleeperThatCrossedASplitBeThrownOffOnlyAtTheMerge) {
-  for (const Duration t : {39s, 41s, 51s}) {
-    Trial trial(24, R"({"t": 14, "do": "sleep", "phone": 0, "seconds": 60})" + ("\n" + split(15, 40, 11)));
-    trial.stands(5s, 0, 0);
-    trial.acks(6s, 0, 0);
-    trial.spreads(6s, 6s);
-    trial.stands(20s, 0, 23);
-    trial.sees(t, 0, 23, Saw::deauth);
-    EXPECT_EQ(trial.violations(Check::address_kept), t == 41s ? 0 : 1) << to_seconds(t);
+TEST(AddressKept, LetsASleeperThatCrossedASplitBeThrownOffOnlyIfTheMergeBreaksOff) {
+  for (const bool breaks_off : {false, true}) {
+    for (const Duration t : {39s, 42s, 52s}) {
+      Trial trial(24, R"({"t": 14, "do": "sleep", "phone": 0, "seconds": 60})" + ("\n" + split(15, 40, 11)) +
+                          (breaks_off ? "\n" + cut(41, 11) : ""));
+      trial.stands(5s, 0, 0);
+      trial.acks(6s, 0, 0);
+      trial.spreads(6s, 6s);
+      trial.stands(20s, 0, 23);
+      trial.sees(t, 0, 23, Saw::deauth);
+      EXPECT_EQ(trial.violations(Check::address_kept), breaks_off && t == 42s ? 0 : 1) << to_seconds(t);
+    }
   }
+}
+
+TEST(AddressKept, LetsNoPhoneBeThrownOffAtAReturnThatWentUnreported) {
+  Trial trial(3);
+  trial.acks(10s, 0, 0);
+  trial.spreads(10s, 10s);
+  trial.stands(20s, 0, 1);
+  trial.stands(25s, 0, 0);
+  trial.record.sights.back().unreported = true;
+  trial.sees(25100ms, 0, 0, Saw::deauth);
+  EXPECT_EQ(trial.violations(Check::address_kept), 1);
 }
 
 TEST(AddressKept, RestartsTheWaitForAnUnknownLeaseOnlyWhenItsStewardIsPartedMeanwhile) {
