@@ -105,6 +105,18 @@ def test_sysupgrade_packs_no_updates_program_and_the_router_gets_it_again(net: N
     assert program_of(router) == UPDATED
 
 
+def test_sysupgrade_packs_the_leases_and_no_copy_of_the_table(net: Network) -> None:
+    router, _ = net.line(2)
+    net.start(router)
+    kept = use(net, router, 1)
+    wait_for("the table's copy", (router.folder / "state/table").exists)
+    router.stop()
+    sysupgrade(router)
+    assert not (router.folder / "state/table").exists()
+    net.start(router)
+    assert kept_by(router) == kept
+
+
 def test_a_mistake_in_the_routers_own_files_costs_it_no_update(net: Network, desk: Desk) -> None:
     router = lone_router(net, desk)
     update(desk, [router], 1)

@@ -86,7 +86,7 @@ def sysupgrade(router: Router) -> int:
                SOURCE / "packaging/openwrt/files/lib/upgrade/tidemesh.sh", listed)
     size = sum(files.pop(name).stat().st_size for name in listed.read_text().split())
     for name, file in files.items():
-        assert "/update/" in name
+        assert "/update/" in name or file.stem == "table"
         file.unlink()
     begin_another_boot(router)
     return size
