@@ -20,6 +20,11 @@ bool is_before(const std::string& version, const char* other) {
   return version.starts_with("tidemeshd ") && strverscmp(version.c_str(), other) < 0;
 }
 
+void refuse_to_mix(const std::string& version) {
+  throw std::invalid_argument(version +
+                              " cannot mix with what runs, and needs a switch; see docs/upgrades.md");
+}
+
 }  // namespace
 
 void name_this_release() { setenv(kAsker, kOwnVersion, 1); }
@@ -29,8 +34,11 @@ void refuse_daemon_that_cannot_mix() {
   if (!std::filesystem::read_symlink(Hold::kSelf, unknown).string().ends_with("/update/next/tidemeshd"))
     return;
   if (const char* asker = std::getenv(kAsker); asker == nullptr || is_before(asker, kOldestNeighbour))
-    throw std::invalid_argument(TIDEMESH_VERSION
-                                " cannot mix with this release, and needs a switch; see docs/upgrades.md");
+    refuse_to_mix(TIDEMESH_VERSION);
+}
+
+void refuse_update_to(const std::string& version) {
+  if (is_before(version, kOldestNeighbour)) refuse_to_mix(version);
 }
 
 void refuse_switch_from(const std::string& held_version) {

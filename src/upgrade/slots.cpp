@@ -9,6 +9,7 @@
 
 #include "core/sealed.hpp"
 #include "linux/io/process.hpp"
+#include "upgrade/releases.hpp"
 
 namespace tidemesh::shell {
 namespace {
@@ -338,6 +339,8 @@ void Slots::prepare(const BundleFile& file, const admin::Manifest& manifest) con
     if (installed_since(manifest.serial, version.complaint)) {
       fs::remove(next + kProgram);
       os::save_durably(next + kSettingsOnly, {});
+    } else {
+      refuse_update_to(version.complaint);
     }
   } catch (const std::exception&) {
     fs::remove_all(next);  // leases need the room
