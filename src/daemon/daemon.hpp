@@ -125,7 +125,10 @@ class Daemon final : Host, os::Interfaces::Listener {
   Time replace_at_ = kNever;
 };
 
+// Without its firewall a border resets the connections that it has translated.
+enum class NextDaemon : uint8_t { none, takes_the_firewall };
+
 // Undoes what a daemon with this configuration set up.
-void clean(const Config& config);
+void clean(const Config& config, NextDaemon next);
 
 }  // namespace tidemesh::shell

@@ -36,19 +36,20 @@ constexpr int kStartAgain = 75;
 
 enum Action : uint8_t { serve, check, reload, clean, hold, stage, release };
 
-// The next daemon may be of an earlier release, which would not know what this one has left in the kernel.
-void clean_up(const std::string& settings, const shell::Hold& hold) try {
-  shell::clean(shell::read_paths(settings, hold.installed_settings()));
+// A change may move the control socket, and what is kept beside it must follow.
+void follow_socket(const shell::Hold& hold, const std::string& from, const std::string& to) try {
+  const auto socket_in = [&](const std::string& settings) {
+    return shell::read_paths(settings, hold.installed_settings()).control_socket;
+  };
+  shell::move_run_files(socket_in(from), socket_in(to));
 } catch (const std::runtime_error& error) {
   os::log_line(error.what());
 }
 
-// A change may move the control socket, and what is kept beside it must follow.
-void follow_socket(const shell::Hold& hold) try {
-  const auto socket_in = [&](const std::string& settings) {
-    return shell::read_paths(settings, hold.installed_settings()).control_socket;
-  };
-  shell::move_run_files(socket_in(hold.held_settings()), socket_in(hold.staged_settings()));
+// The held program may be of an earlier release, which would not know what this one has left in the kernel.
+void clean_up(const std::string& settings, const shell::Hold& hold) try {
+  shell::clean(shell::read_paths(settings, hold.installed_settings()), shell::NextDaemon::takes_the_firewall);
+  follow_socket(hold, settings, hold.held_settings());
 } catch (const std::runtime_error& error) {
   os::log_line(error.what());
 }
@@ -92,7 +93,7 @@ int run_daemon(const shell::Hold& hold, const std::optional<shell::Slots>& slots
     if (const std::optional<shell::Trial> trial = trial_in(hold, std::nullopt)) {
       never_started = trial->untried();
       if (trial->start() == shell::Trial::Start::went_back) return kStartAgain;
-      if (never_started) follow_socket(hold);
+      if (never_started) follow_socket(hold, hold.held_settings(), hold.staged_settings());
     }
     std::optional<shell::Daemon> daemon(std::in_place, hold,
                                         shell::read_and_warn(hold.settings(), hold.installed_settings()));
@@ -141,7 +142,7 @@ int run(Action action, const std::string& path, const std::string& label, char**
       shell::reload_and_wait(path);
       break;
     case clean:
-      shell::clean(shell::read_paths(held.settings(), path));
+      shell::clean(shell::read_paths(held.settings(), path), shell::NextDaemon::none);
       break;
     case hold:
       shell::begin_hold(held);

@@ -16,7 +16,7 @@ import pytest
 from rig import BUILD, Network, Phone, Router, Transfer, holds_for, wait_for
 from rig.border import SERVER, SERVER6
 from rig.providers import Call, Providers, connect
-from rig.switching import HELD, restart_after_switch, start_as_it_is, tidemeshd
+from rig.switching import HELD, crash, restart_after_switch, running, start_as_it_is, tidemeshd
 from rig.updating import FAST, UPDATED, Desk, progress, supervised, wait_for_steps
 from rig.waiting import repeating
 from saved_state import history, listed
@@ -62,8 +62,8 @@ def give(giver: Router, desk: Desk, label: str, release: Path, tool: Path, setti
 
 
 @contextlib.contextmanager
-def hardly_silent(call: Call) -> Iterator[None]:
-    """Judged by the datagrams that were lost, so a test that is itself late sees no silence."""
+def going_on(call: Call, silences: list[float]) -> Iterator[None]:
+    """Notes its longest silence. Only lost datagrams count, so a test that is itself late sees none."""
     sent_at: dict[int, float] = {}
 
     def step() -> None:
@@ -77,7 +77,7 @@ def hardly_silent(call: Call) -> Iterator[None]:
     answered = sorted(call.answered & sent_at.keys())
     longest = max((sent_at[b] - sent_at[a] for a, b in zip(answered, answered[1:]) if b > a + 1), default=0)
     print(f"a call by {call.client_seen_as} was silent for {longest:.2f} s")
-    assert longest < LONGEST_SILENCE_S
+    silences.append(longest)
 
 
 def passes(sender: socket.socket, receiver: socket.socket) -> bool:
@@ -90,7 +90,7 @@ class District:
 
     def __init__(self, net: Network, desk: Desk, link_kbps: int = LINK_KBPS) -> None:
         self.net, self.desk = net, desk
-        self.providers = Providers(net, operator_key=desk.key, link_kbps=link_kbps, isolate_phones=False)
+        self.providers = Providers(net, operator_key=desk.key, link_kbps=link_kbps)
         self.routers, self.lamps = self.providers.routers, self.providers.lamps
         self.keeper = self.providers.borders[0]
         self.keeper.settings["history_days"] = 7
@@ -103,6 +103,7 @@ class District:
                       *(["admit", phone.mac] for phone in self.phones)]:
             self.order(OLD, *words)
         self.bans = {PEST: "spam"}
+        self.silences: list[float] = []
         self.ids = {row["name"]: row["id"] for row in self.keeper.ctl("routers")}
         self.certain, self.first_moment = dict(self.leases), self.wait_for_history()
         self.last_moment = self.first_moment
@@ -143,7 +144,7 @@ class District:
                     for address in [SERVER, SERVER, SERVER6, SERVER6]]
             assert all(passes(near, far) and passes(far, near) for near, far in idle)
             for address in [SERVER, SERVER6]:
-                stack.enter_context(hardly_silent(Call(server, address, phone, insists=True)))
+                stack.enter_context(going_on(Call(server, address, phone, insists=True), self.silences))
             yield
             # On half of the idle ones the server speaks first.
             for (near, far), way in zip(idle, [1, -1, 1, -1]):
@@ -156,7 +157,7 @@ class District:
             for phone, border in zip(self.phones, self.providers.borders):
                 stack.enter_context(self.connections(phone, border))
             near, far, _ = self.phones
-            stack.enter_context(hardly_silent(Call(near, near.address, far, insists=True)))
+            stack.enter_context(going_on(Call(near, near.address, far, insists=True), self.silences))
             downloads = [stack.enter_context(Transfer(self.providers.server, address, phone))
                          for phone in self.phones for address in [SERVER, SERVER6]]
             yield
@@ -198,10 +199,32 @@ def test_a_switch_loses_no_lease_order_history_or_connection(net: Network, desk:
         for number in [1, 2]:
             district.phones[number].roam(district.lamps[0])
             district.providers.wait_for_exit(district.phones[number], district.providers.borders[0])
+    assert max(district.silences) < LONGEST_SILENCE_S
     for router in district.routers:
         assert router.ctl("captive", FORGIVEN)["captive"]
         assert not router.ctl("captive", district.phones[0].mac)["captive"]
     assert net.phone("newcomer", district.lamps[0]).lease() not in district.leases
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("failure", ["no-start", "crashes"])
+def test_a_failed_trial_goes_back_and_loses_nothing(net: Network, desk: Desk, failure: str) -> None:
+    district = District(net, desk)
+    district.stage(NEW, "next", metrics_listen="127.0.0.1:9100")
+    with district.traffic(), contextlib.ExitStack() as squatters:
+        for router in district.routers * (failure == "no-start"):
+            with router.inside():
+                squatters.enter_context(socket.create_server(("127.0.0.1", 9100)))
+        district.switch(OLD, "next")
+        if failure == "crashes":
+            district.check(NEW)
+            district.use()
+            for router in district.routers * 5:
+                router.daemon.wait_for_output("started as")
+                crash(router)
+        restart_after_switch(*district.routers)
+        district.check(OLD)
+    assert {running(router)[1] for router in district.routers} == {HELD}
 
 
 @pytest.mark.long
@@ -217,11 +240,12 @@ def test_a_second_switch_goes_back_with_what_this_release_saved(net: Network, de
     with district.traffic():
         district.switch(NEW, "back")
         district.check(OLD)
+    assert max(district.silences) < LONGEST_SILENCE_S
 
 
 @pytest.mark.parametrize("signed", [True, False])
 def test_routers_that_were_off_follow_the_switch(net: Network, desk: Desk, signed: bool) -> None:
-    routers = net.line(5, operator_key=desk.key if signed else None, isolate_phones=False)
+    routers = net.line(5, operator_key=desk.key if signed else None)
     *district, near, far = routers
     signature = ["--operator-key", str(desk.folder / "secret")] * signed
     for router in routers:
@@ -277,8 +301,8 @@ def test_the_two_releases_stay_apart_and_both_work_with_babeld(net: Network) -> 
         assert not [name for name in counters if re.search("malformed|unknown", name) and counters[name]]
 
 
-@pytest.mark.parametrize("installed, bundled, tool", [(OLD, NEW, OLD), (OLD, NEW, NEW)],
-                         ids=["onward-by-old-tool", "onward"])
+@pytest.mark.parametrize("installed, bundled, tool", [(OLD, NEW, OLD), (OLD, NEW, NEW), (NEW, OLD, NEW)],
+                         ids=["onward-by-old-tool", "onward", "back"])
 def test_a_bundle_of_the_other_release_is_refused_with_the_reason(net: Network, desk: Desk, installed: Path,
                                                                   bundled: Path, tool: Path) -> None:
     lead, _ = routers = net.line(2, operator_key=desk.key, link_kbps=FAST)

@@ -182,7 +182,7 @@ void Undo::sweep(const std::vector<Link>& links, const std::vector<LinkAddress>&
 
 void Undo::restore() {
   sweep(read_links(netlink_), read_addresses(netlink_), [](const std::string&) { return false; });
-  unlink(path_.c_str());
+  if (entries_.empty()) unlink(path_.c_str());
 }
 
 }  // namespace tidemesh::os

@@ -31,6 +31,7 @@ class Undo {
   void keep_address(const Link& link, const Prefix& address);  // which the link has
   void note_programs(const Link& link);
   void note_firewall() { want({"firewall", "all", "0"}, true); }
+  void keep_firewall() { want({"firewall", "all"}, false); }  // if one was noted
 
   // Whether this daemon or an earlier one found the sysctl with another value.
   bool has_changed(const std::string& name) const;
@@ -42,7 +43,7 @@ class Undo {
   // have gone.
   using Spares = std::function<bool(const std::string&)>;
   void sweep(const std::vector<Link>& links, const std::vector<LinkAddress>& addresses, const Spares& spares);
-  // With nothing asked for, puts everything back, newest first, and removes the file.
+  // Puts back all that has not been asked for, newest first, and removes the file if nothing is left.
   void restore();
 
  private:
