@@ -74,7 +74,7 @@ def test_a_damaged_id_is_named_and_left_out(net: Network) -> None:
     assert done.returncode == 1 and "identity" in done.stderr and id_of(router) == "334455"
 
 
-def test_damage_to_an_id_that_was_set_by_hand_under_the_last_release_is_named(net: Network) -> None:
+def test_damage_to_an_id_that_was_set_by_hand_and_has_no_checksum_is_named(net: Network) -> None:
     router, backup = with_damaged_backup(net, f"1s/56/57/;{WITHOUT_CHECKSUM}", "02:00:00:12:34:56")
     done = restore(router, backup)
     assert done.returncode == 1 and "--take-id" in done.stderr and id_of(router) == "123456"
