@@ -25,7 +25,8 @@ bool chosen_by_router(const Inquiry& inquiry, const Hold& hold, const Sight& ack
          !inquiry.ledger.slept(hold.phone, ack.asked, ack.t);
 }
 
-// The fragment is calm, and has the address's owner and every router that may have borrowed it.
+// The fragment is calm, and has the address's owner and every router that may have borrowed it. Nor does the
+// address rest after another phone's lease.
 bool owner_can_back(const Inquiry& inquiry, const Sight& ack) {
   const Timeline& timeline = inquiry.timeline;
   if (!timeline.faults(ack.asked - timeline.reach_limit(ack.asked), ack.t).empty()) return false;
@@ -41,6 +42,14 @@ bool owner_can_back(const Inquiry& inquiry, const Sight& ack) {
   for (PhoneIndex phone = 0; phone < inquiry.scenario.phones.size(); ++phone) {
     if (std::ranges::any_of(inquiry.ledger.bids(phone), borrowed_away)) return false;
   }
+  const Duration rest = long_rest(inquiry, ack.router, ack.asked, ack.t);
+  const auto rests = [&](const Hold* other) {
+    return other->phone != ack.phone && other->begin() < ack.t &&
+           !standing_bids(inquiry, other->phone, ack.address, ack.router,
+                          std::max(other->begin(), ack.asked - rest))
+                .empty();
+  };
+  if (rest > 0s && std::ranges::any_of(inquiry.ledger.holds_of(ack.address), rests)) return false;
   return Share(inquiry, ack.router, ack.asked, ack.t).backs(ack.address);
 }
 

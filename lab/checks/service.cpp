@@ -16,9 +16,8 @@ constexpr ptrdiff_t kDeclines = 3;
 // consent, so that router keeps it aside for minutes unless it can ask the borrower.
 constexpr Duration kPrompt = 1s;
 constexpr Duration kLoan = 4min;
-// An address rests after its lease: for seconds, or for minutes while a router is unheard.
+// An address rests at least this long after its lease.
 constexpr Duration kShortRest = 12s;
-constexpr Duration kLongRest = 3min;
 
 // How many of those addresses other phones may have claims or offers on, at some time from `since` on.
 size_t tied_up(const Inquiry& inquiry, const Sight& request, Duration since, Duration due,
@@ -54,22 +53,11 @@ bool too_few_phones(const Inquiry& inquiry, size_t addresses) {
   return inquiry.ledger.all_holds().size() + 2 * inquiry.scenario.phones.size() < addresses;
 }
 
-// Some router is out of its reach, or has only just come, and may have renewed any lease that has run out.
-bool misses_news(const Inquiry& inquiry, RouterIndex router, Duration from, Duration to) {
-  const Timeline& timeline = inquiry.timeline;
-  const Duration since = from - timeline.merge_limit(from) - kKnownLimit;
-  const std::vector<bool> heard = timeline.heard_of(router, to);
-  for (RouterIndex other = 0; other < heard.size(); ++other) {
-    if (heard[other] && !timeline.together(router, other, since, to)) return true;
-  }
-  return !timeline.faults(since, to).empty() || timeline.slack(from) > 0s;
-}
-
 // Other phones may have every address that the fragment may hand out.
 bool may_be_full(const Inquiry& inquiry, const Sight& request, Duration due) {
   const Share share(inquiry, request.router, request.t, due);
   if (too_few_phones(inquiry, share.size())) return false;
-  const Duration rest = misses_news(inquiry, request.router, request.t, due) ? kLongRest : 0s;
+  const Duration rest = long_rest(inquiry, request.router, request.t, due);
   return tied_up(inquiry, request, request.t - rest, due, std::bind_front(&Share::contains, &share)) >=
          share.size();
 }

@@ -126,6 +126,19 @@ const Share::Arc* Share::arc_of(Ipv4 address) const {
   return found == arcs_.end() ? nullptr : &*found;
 }
 
+Duration long_rest(const Inquiry& inquiry, RouterIndex router, Duration from, Duration to) {
+  const Timeline& timeline = inquiry.timeline;
+  const Duration since = from - timeline.merge_limit(from) - kKnownLimit;
+  if (inquiry.scenario.lease >= kLeftAlone || !timeline.faults(since, to).empty() ||
+      timeline.slack(from) > 0s)
+    return kLeftAlone;
+  const std::vector<bool> heard = timeline.heard_of(router, to);
+  for (RouterIndex other = 0; other < heard.size(); ++other) {
+    if (heard[other] && !timeline.together(router, other, since, to)) return kLeftAlone;
+  }
+  return 0s;
+}
+
 std::vector<RouterIndex> stewards(const Inquiry& inquiry, RouterIndex router, Ipv4 address, Duration from,
                                   Duration to) {
   const std::vector<Seat> seats = seats_of(inquiry, router, to);

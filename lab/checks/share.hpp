@@ -32,6 +32,10 @@ class Share {
   size_t size_ = 0;
 };
 
+// For how long the router may keep an address from others after its lease has run out, in case it was renewed
+// unheard. Zero if leases are short and every router is heard.
+Duration long_rest(const Inquiry& inquiry, RouterIndex router, Duration from, Duration to);
+
 // Those that the router may have had to ask for the address in that time: its owner, and the routers before
 // that on the ring, as far as the first that was in the fragment throughout.
 std::vector<RouterIndex> stewards(const Inquiry& inquiry, RouterIndex router, Ipv4 address, Duration from,

@@ -34,7 +34,7 @@ enum class Safeguard : uint8_t {
   saved_outcome,    // a recalled claim that has lost to a running one is saved as doubted
   dated_grant,      // a claim says how long its lease is, and so when it was granted
   dated_decline,    // a DECLINE ends no renewal that was asked for after it
-  long_rest,        // an address rests for minutes if its lease ran out while a router was unheard
+  long_rest,        // an address whose lease has run out rests for minutes
   kept_lapse,       // and its steward learns so again after a start
   kept_rank,        // a router that is still starting renews a recalled claim as a recalled one
   remembered_end,   // an address whose lease was given up goes only to a phone that is using it

@@ -7,8 +7,11 @@ namespace {
 
 constexpr Duration kSweepEvery = 10s;
 
-bool heard_everyone(const Environment& env) {
-  return !env.keeps(Safeguard::long_rest) || (env.ring().all_merged(env.now()) && env.in_step());
+// News can be slow with every router in reach, so this is a risk. It is taken only where leases are shorter
+// than the rest, and the pool would otherwise be mostly at rest.
+bool rests_briefly(const Environment& env) {
+  if (!env.keeps(Safeguard::long_rest)) return true;
+  return env.settings().lease < kLongestTransit && env.ring().all_merged(env.now()) && env.in_step();
 }
 
 Lapse lapse_of(const Environment& env, const Claim& record) {
@@ -22,7 +25,7 @@ void Lapses::on_spent(const Environment& env, const Claim& record) {
 }
 
 void Lapses::add(const Environment& env, const Lapse& lapse) {
-  if (heard_everyone(env)) return resting_.clear();
+  if (rests_briefly(env)) return resting_.clear();
   if (env.now() >= next_sweep_) {
     std::erase_if(resting_, [&](const auto& entry) { return entry.second.until <= env.now(); });
     next_sweep_ = env.now() + kSweepEvery;
@@ -34,7 +37,7 @@ void Lapses::add(const Environment& env, const Lapse& lapse) {
 }
 
 std::optional<Lapse> Lapses::at(const Environment& env, Ipv4 address) const {
-  if (heard_everyone(env)) return std::nullopt;
+  if (rests_briefly(env)) return std::nullopt;
   Lapse latest;
   if (const auto found = resting_.find(address); found != resting_.end())
     latest = {address, found->second.phone, found->second.until - env.now()};

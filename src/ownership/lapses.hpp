@@ -8,8 +8,8 @@ namespace tidemesh::ownership {
 
 class Environment;
 
-// The leases that have run out here while some router was unheard. It may have renewed them, so their
-// addresses go to no other phone until every router has been heard, or the slowest news has had time to come.
+// The leases that have run out here. A router that is unheard may have renewed them, so their addresses go to
+// no other phone until the slowest news has had time to come.
 class Lapses {
  public:
   void on_spent(const Environment& env, const Claim& record);

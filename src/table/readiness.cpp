@@ -138,7 +138,8 @@ Readiness::Step Readiness::advance() {
     expect(most_reached_);
     meets_newcomer();
   }
-  stage_ = context_.now < formation_.over_at() || awaits_copies() ? Stage::informed : Stage::ready;
+  stage_ =
+      context_.now < formation_.over_at() || draining_ || awaits_copies() ? Stage::informed : Stage::ready;
   has_served_ = has_served_ || stage_ == Stage::ready;
   if (stage_ != Stage::ready) return Step::none;
   met_ = {};

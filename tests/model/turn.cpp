@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "model/hash.hpp"
-#include "model/steps.hpp"
 
 namespace tidemesh::model {
 namespace {
@@ -78,14 +77,6 @@ void Turn::update_routes() {
     rules().steward.on_rejoined(*this, id);
     at_once_.emplace_back([this] { rules().steward.on_timeout(*this); });
   }
-}
-
-bool Turn::in_step() const {
-  for (Index other = 0; other < kRouters; ++other) {
-    const auto news = [&](const Claim& record) { return is_news(world_, other, index_, record); };
-    if (std::ranges::any_of(world_.routers[other]->table, news)) return false;
-  }
-  return ready();
 }
 
 table::ClaimList Turn::claims_at(Ipv4 address) const {

@@ -456,6 +456,7 @@ TEST(SmallFragment, ServesFromAPoolWhoseLeasesRanOut) {
   for (const uint32_t lease_s : {1U, kTentative}) {
     Trial trial(2);
     trial.scenario.pool = Prefix::of(kAddress, 28);
+    trial.scenario.lease = 150s;  // with longer leases, an address rests for minutes
     for (uint32_t i = 0; i < 13; ++i) trial.acks(2s + 10ms * i, 0, 0, lease_s).address = Ipv4{0x64400002 + i};
     asks(trial, 90s);
     EXPECT_EQ(says(trial, "in vain"), lease_s == 1);

@@ -67,6 +67,23 @@ TEST_F(SmallDisk, SavesAgainAfterAStallAndTakesBackWhatWasGivenUp) {
   EXPECT_TRUE(on_disk(lease(kLeases + 1)));
 }
 
+struct BehindTheCopy : SmallDisk, TableFile {
+  TableFile* table_file() override { return this; }
+  State state() override { return State::busy; }
+  Buffer take() override { return {}; }
+  void write(Bytes /*bytes*/, bool /*replace*/) override {}
+};
+
+TEST_F(BehindTheCopy, ASaveIsNotGivenUpForTheTimeThatTheCopyTakes) {
+  std::optional<bool> saved;
+  stalled = true;
+  store->save(lease(kLeases), [&](bool ok) { saved = ok; });
+  run(2 * 2600ms);
+  stalled = false;
+  run(1s);
+  EXPECT_EQ(saved, true);
+}
+
 TEST_F(SmallDisk, ARenewalThatWasGivenUpLeavesItsLease) {
   Claim renewal = lease(0);
   ++renewal.renewed;

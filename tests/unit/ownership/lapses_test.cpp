@@ -11,6 +11,7 @@ using testing::SizeIs;
 struct LapsedLease : Counter {
   static constexpr Mac kHolder{{6, 0, 0, 0, 0, 2}};
 
+  LapsedLease() { chosen.lease = 2min; }
   bool in_step() const override { return !behind; }
   void run_out() {
     claims.push_back(lease);
@@ -27,6 +28,12 @@ struct LapsedLease : Counter {
 TEST_F(LapsedLease, FreesItsAddressAfterSecondsIfEveryRouterIsHeard) {
   run_out();
   EXPECT_TRUE(free_for(kPhone));
+}
+
+TEST_F(LapsedLease, KeepsItForMinutesInAnyCaseIfLeasesAreThatLong) {
+  chosen.lease = 3min;
+  run_out();
+  EXPECT_FALSE(free_for(kPhone));
 }
 
 TEST_F(LapsedLease, KeepsItForItsOwnPhoneForMinutesWhileARouterIsAway) {
