@@ -49,4 +49,6 @@ An [earlier fix](bugs/later-order-is-undone.md#two-blackouts-with-no-wall-clock)
 
 **Open, by reading.** A hostile router can draft a new ban under the name of another phone's, which replaces that one. The tool could draw the names, but then lifted names would never join into spans.
 
-**Tests.** `RevokedOrders.*`, `PushedClocks.*`, `SignedBans.*`, `AnAdmissionWithNoWallClockOutlastsARestartAndAMerge`, `WithNoWallClockOnlyOneFromBetweenTwoBlackoutsIsMovedAtTheMerge`, `test_a_signed_unban_after_a_blackout_beats_an_earlier_ban_beyond_the_split`.
+With no operator's key, every router's bans and switches used to count. That was [listed as a limit](limits-of-orders.md), but it was a default. Routers now refuse them, unless `unsigned_orders` is set. Bans on a disk still open and hold.
+
+**Tests.** `test_by_default_a_lamppost_cannot_ban_a_phone_everywhere`, `RevokedOrders.*`, `PushedClocks.*`, `SignedBans.*`, `AnAdmissionWithNoWallClockOutlastsARestartAndAMerge`, `WithNoWallClockOnlyOneFromBetweenTwoBlackoutsIsMovedAtTheMerge`, `test_a_signed_unban_after_a_blackout_beats_an_earlier_ban_beyond_the_split`.

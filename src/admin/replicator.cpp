@@ -209,8 +209,10 @@ bool Replicator::pulling() const {
 void Replicator::poll() {
   const bool more_givers =
       std::exchange(givers_revision_, records_.givers().revision()) != records_.givers().revision();
-  if (signer_ != context_.settings.operator_key || more_givers) {
-    signer_ = context_.settings.operator_key;
+  const Settings& settings = context_.settings;
+  if (signer_ != settings.operator_key || unsigned_orders_ != settings.unsigned_orders || more_givers) {
+    signer_ = settings.operator_key;
+    unsigned_orders_ = settings.unsigned_orders;
     for (const auto& [neighbour, peer] : peers_) compare_again(neighbour);
   }
   if (!std::exchange(busy_, false)) return;

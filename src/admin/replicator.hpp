@@ -134,6 +134,7 @@ class Replicator final : records::RecordSet::Watcher {
   Channels& channels_;
   records::RecordSet& records_;
   std::optional<PublicKey> signer_;  // whose records were accepted at the last poll
+  bool unsigned_orders_ = context_.settings.unsigned_orders;
   uint64_t givers_revision_ = 0;
   std::map<NeighbourId, Peer> peers_;
   Peer* source_ = nullptr;                  // of the records that are being merged

@@ -91,7 +91,8 @@ void Switchover::poll() {
   const uint32_t heard = std::exchange(context_.switch_heard, 0);
   if (heard == 0 || staged_.label.empty()) return;
   // With an operator's key the order itself is handed over.
-  if (heard == hash_of(staged_.label) && !context_.settings.operator_key) order(staged_.label);
+  if (heard == hash_of(staged_.label) && !context_.settings.operator_key && context_.settings.unsigned_orders)
+    order(staged_.label);
   // A router that has missed the undoing repeats the order too, but knows of no switch that is new here.
   const bool known =
       std::ranges::any_of(orders_, [&](const auto& each) { return hash_of(each.value) == heard; });

@@ -35,6 +35,10 @@ bool check_signer(const Json& request, const Settings& settings) {
 
 bool wants_drafts(const Json& request, const Settings& settings) {
   const bool signs = check_signer(request, settings);
+  if (!signs && !settings.unsigned_orders)
+    throw std::invalid_argument(
+        "this order needs an operator's key; set operator_key at every router, or unsigned_orders = true if "
+        "none can be stolen");
   if (signs && !request.value("knows_pardons", false))
     throw std::invalid_argument("this tidemeshctl is too old to sign orders; install a later package");
   return signs;

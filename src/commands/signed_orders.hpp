@@ -18,7 +18,8 @@ void consult_wall_clock(records::RecordSet& records);
 // Whether the request has a signer. Throws std::invalid_argument unless it names this router's operator's
 // key, or neither has one.
 bool check_signer(const Json& request, const Settings& settings);
-// The same for a ban, an unban or a switch, which 0.5.0's tidemeshctl would sign only in part.
+// The same for a ban, an unban or a switch. It also throws for one that other routers would refuse, or that
+// 0.5.0's tidemeshctl would sign only in part.
 bool wants_drafts(const Json& request, const Settings& settings);
 Json drafts_of(records::RecordSet& records, const std::function<void()>& give_order);
 // A signed order is dated by the operator's clock, which no blackout stops.

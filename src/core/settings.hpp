@@ -95,6 +95,9 @@ struct Settings {
   // Lets routers tell the operator's word from a thief's. Off because only the operator can make the key; set
   // it in any district whose routers can be stolen (journal/stolen-lamppost.md).
   std::optional<PublicKey> operator_key;
+  // With no such key, every router's bans and switches count. Off because a thief's would too; turn it on
+  // only where no router can be stolen (journal/undoing-a-thief.md).
+  bool unsigned_orders = false;
 
   Seconds tentative_lease() const { return std::min<Seconds>(120s, lease / 2); }
   // `dns` and `dns6`.

@@ -25,6 +25,7 @@ constexpr auto kKeys = std::to_array<std::string_view>({"name",
                                                         "access",
                                                         "key_file",
                                                         "operator_key",
+                                                        "unsigned_orders",
                                                         "authentication",
                                                         "mac_algorithm",
                                                         "routes",
@@ -147,6 +148,7 @@ void read_authentication(const ConfigFile& file, Settings& settings) {
     if (!settings.operator_key)
       value->refuse("must be the 64 hex digits that tidemeshctl new-operator-key printed");
   }
+  if (const auto value = file.find("unsigned_orders")) settings.unsigned_orders = value->flag();
   if (const auto value = file.find("mac_algorithm")) {
     settings.mac_algorithm = value->one_of({"blake2s128", "hmac-sha256"}) == 0 ? MacAlgorithm::blake2s128
                                                                                : MacAlgorithm::hmac_sha256;

@@ -148,11 +148,12 @@ bool RecordSet::is_news(const Record& record) const { return beats(record, find(
 bool RecordSet::hear(Record record) {
   record.dated = false;
   const std::optional<PublicKey>& signer = context_.settings.operator_key;
-  // Or `enrol` would later sign settings that any router had made up.
-  const bool must_be_signed = signer ? needs_signature(record) : record.name.kind == Kind::settings;
-  if (must_be_signed && is_news(record) && !(signer && signed_by(*signer, record))) {
+  // Never settings, or `enrol` would later sign those that any router had made up.
+  const bool on_trust = !signer && context_.settings.unsigned_orders && record.name.kind != Kind::settings;
+  if (needs_signature(record) && !on_trust && is_news(record) && !(signer && signed_by(*signer, record))) {
     ++refusals_;
-    context_.problem("records.unsigned", "ignoring an order that the operator has not signed");
+    context_.problem("records.unsigned", signer ? "ignoring an order that the operator has not signed"
+                                                : "ignoring an order, since this router has no operator_key");
     return false;
   }
   return merge(record);

@@ -41,7 +41,8 @@ Settings settings_for(Mode mode) {
       .portal = "https://portal.example",
       .name = "lamppost",
       .position = Position::at(51.5, 0),
-      .uplink_preference = 1};
+      .uplink_preference = 1,
+      .unsigned_orders = true};
   if (mode == Mode::authenticated) settings.keys = {Key{1}};
   return settings;
 }

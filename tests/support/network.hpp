@@ -20,7 +20,10 @@ inline Ipv6 address_of(size_t router, InterfaceId interface = 0) {
 inline size_t router_at(const Ipv6& address) { return Reader(Bytes(address.bytes).last(4)).u32() - 1; }
 
 inline Settings default_settings() {
-  return {.pool = {Prefix::of(Ipv4{0x64400000}, 14)}, .routes = RouteMode::anchored, .keys = {Key{1}}};
+  return {.pool = {Prefix::of(Ipv4{0x64400000}, 14)},
+          .routes = RouteMode::anchored,
+          .keys = {Key{1}},
+          .unsigned_orders = true};
 }
 
 // One direction of a link.

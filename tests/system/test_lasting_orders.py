@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from rig import Network, Router, holds_for, wait_for
-from rig.updating import begin_another_boot
+from rig.updating import CTL, begin_another_boot
 from test_changes_of_key import revoke
 from test_stolen_router import (NUISANCE, VICTIM, Operator, bans, district_with_a_wired_lamppost,
                                 steal_and_make_a_border)
@@ -54,6 +54,19 @@ def test_a_signed_unban_after_a_blackout_beats_an_earlier_ban_beyond_the_split(n
     operator.signs("unban", NUISANCE)
     net.links[0].mend()
     wait_for("the merge", lambda: bans(west) == bans(east) == [VICTIM])
+
+
+def test_by_default_a_lamppost_cannot_ban_a_phone_everywhere(net: Network) -> None:
+    border, lamp = net.line(2, unsigned_orders=None)
+    net.start(border, lamp)
+    for order in [["ban", VICTIM], ["switch", "next"]]:
+        assert "needs an operator's key" in lamp.attempt(CTL, *order).stderr
+    lamp.reload(unsigned_orders=True)
+    wait_for("the thief's ban", lambda: lamp.attempt(CTL, "ban", VICTIM).returncode == 0)
+    wait_for("the ban to come", lambda: bool(bans(border)) or border.number("records.unsigned") > 0)
+    assert not bans(border)
+    border.reload(unsigned_orders=True)
+    wait_for("the ban that is now allowed", lambda: bans(border) == [VICTIM])
 
 
 def test_with_the_readmes_set_up_a_lamppost_can_neither_ban_nor_become_a_border(net: Network) -> None:

@@ -34,6 +34,7 @@ class Router(Node):
             "key_file": self.write("key", KEY + "\n"),
             "mesh": self.mesh,
             "state_dir": folder / "state",
+            "unsigned_orders": True,
             "dns": [],
             "isolate_phones": False,  # most tests probe from one phone to another
         }
