@@ -18,6 +18,9 @@ The loser's router asks, and waits. [Leases](../docs/leases.md#challenges) has t
 | A later lease is found in the table, by when it was granted. | One router's memory of a DISCOVER ends with its daemon. |
 | Landmarks travel with the former eras, and the latest counts. | To send the wall clock with the challenge fails when the judge lacks the landmark too. With the earliest, one clock that was wrong would mislead both routers alike. |
 
+A lost claim whose phone is heard at another address is released in the table, and a released one raises no suspicion. That replaces word from each router to the next, which died with its router.
+To revoke it would have needed ten routers, if it was firm.
+
 ## What it costs
 
 An address whose claim was ended may be claimed again by its first phone, at a router whose news is slow. So no DISCOVER gets it until the lease would have run out, and a phone that names it gets a tentative lease

@@ -49,6 +49,21 @@ In the run that was traced, the firm phone's router had been on the rival's side
 Answering that case too would have left the next unanswered one just as bad. So the 3 s now count from when the rival's router comes in reach, which is nearly the same moment everywhere.
 The price is that a location which catch-up brings later than that is not held. `ARivalGetsNoPacketsOfAFirmLeaseThatHasYetToCross` shows that with 60,000 leases, and is expected to fail. No small test shows the holds that added up.
 
+## An answer ends each hold
+
+The 3 s from the merge let a rival take a firm lease's packets in any longer merge. Now the router that is asked always answers, by a later location or by conceding, and the 3 s are only for one that is in reach and silent.
+The limit from the merge is gone, with its time for every anchor. `LaggingSide.HoldsDoNotAddUpAlongAPathIfTheHostConcedes` has eight routers in a line.
+
+The same hold mends a merge after a power cut. One side's clock is then behind, so a phone that crossed to it has a lower version than its old location, which took its route for 0.2 s.
+
+| Which locations to hold | Outcome |
+|---|---|
+| All that catch-up brings | Reasoned through. Each phone that crossed would cost a question from every router, in the merge that is busiest. |
+| Only at the phone's own router | Reasoned through. The routers before it would still turn its packets away. |
+| **Those from before the clock's jump that are older than the one in force has been known** | Chosen. An ordinary merge has no jump, and a flooded roam costs one comparison. |
+
+**What failed.** At first a router that had any later location did not concede, since the flood would bring that. But it could be in the very log that was held, and each router then waited its 3 s. Three explorer seeds in 4,500 showed that.
+
 ## A rival that has left
 
 `found-revocation-makes-a-roam-look-like-a-rivals` broke `address_kept` on 8 of 150 seeds. A sleeper had gone from router 11 to 3, and 11 was cut off before it heard. At the merge 11 met a rival's

@@ -54,7 +54,7 @@ enum class Topic : uint8_t {
   last_seen,
   recall = 56,
   unused,
-  left_claims,
+  conceded,
   challenge,
   ruling,
   peers = 64,

@@ -39,8 +39,6 @@ void AddressUse::on_frame(std::optional<Ipv4> address, Medium medium) {
   if (!address) return;
   set(address);
   if (medium == Medium::ipv4) sent_ = context_.now;
-  // A prefix says nothing of which IPv4 address is in use.
-  if (medium == Medium::ipv4 && standing(*address).wins()) left_behind_ = lost();
 }
 
 void AddressUse::on_request(const access::LeaseRequest& request) {
@@ -59,7 +57,6 @@ void AddressUse::set(std::optional<Ipv4> address) {
   if ((address ? presumed() : shown_) != address) since_ = context_.now;
   if (shown_ != address) previous_ = std::exchange(shown_, address);
   if (address) unconfigured_ = false;
-  std::erase_if(left_behind_, [&](const LostClaim& claim) { return claim.address == address; });
   answered_ = address && (answered_ || !standing(*address).barred());
 }
 
@@ -97,37 +94,12 @@ Addresses AddressUse::won() const {
   return addresses;
 }
 
-LostClaims AddressUse::lost() const {
-  LostClaims claims;
-  for (const Claim& record : table_.claims().of(phone_)) {
-    if (record.live(context_.now) && standing(record.address).barred())
-      claims.push_back({record.address, record.renewed});
-  }
-  return claims;
-}
-
-// A phone with no IPv4 follows the advertisements, each of which withdraws the prefixes that it has lost.
-LostClaims AddressUse::left_behind() const {
-  LostClaims claims = lost();
-  if (ipv6_only() && shown_ && standing(*shown_).wins()) return claims;
-  std::erase_if(claims, [&](const LostClaim& claim) { return std::ranges::count(left_behind_, claim) == 0; });
-  return claims;
-}
-
-bool AddressUse::take_news_of_loss() {
-  if (!shown_ || !standing(*shown_).wins()) return false;
-  const LostClaims before = std::exchange(noticed_, lost());
-  return std::ranges::any_of(noticed_, [&](const LostClaim& claim) {
-    return std::ranges::count(before, claim) == 0 && std::ranges::count(left_behind_, claim) == 0;
-  });
-}
-
-Addresses AddressUse::suspected() const {
+Addresses AddressUse::lost() const {
   Addresses addresses;
-  if (shown_ || unconfigured_) return addresses;
-  for (const LostClaim& claim : lost()) {
-    if (std::ranges::count(left_behind_, claim) == 0 && std::ranges::count(addresses, claim.address) == 0)
-      addresses.push_back(claim.address);
+  for (const Claim& record : table_.claims().of(phone_)) {
+    if (record.live(context_.now) && !record.yields() && std::ranges::count(addresses, record.address) == 0 &&
+        standing(record.address).barred())
+      addresses.push_back(record.address);
   }
   return addresses;
 }

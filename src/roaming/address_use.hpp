@@ -7,15 +7,6 @@ namespace tidemesh::roaming {
 
 using Addresses = boost::container::small_vector<Ipv4, 2>;
 
-// A claim that has lost its address. Its phone's next request would change `renewed`.
-struct LostClaim {
-  Ipv4 address;
-  table::Stamp renewed = 0;
-  bool operator==(const LostClaim&) const = default;
-  auto fields() { return std::tie(address, renewed); }
-};
-using LostClaims = std::vector<LostClaim>;
-
 // The evidence for which address one phone is using. It may have several leases, or none.
 class AddressUse {
  public:
@@ -42,13 +33,8 @@ class AddressUse {
   std::optional<Ipv4> presumed() const;
   // The addresses that it wins. Those renewed last come first.
   Addresses won() const;
-  // The lost claims that it is known not to use, by what it has shown here or at its last routers.
-  LostClaims left_behind() const;
-  void on_left_behind(const LostClaims& claims) { left_behind_ = claims; }
-  // Whether it has lost a claim since the last call, besides the one that it has shown.
-  bool take_news_of_loss();
-  // Those that it has lost and may be using, since it has shown none.
-  Addresses suspected() const;
+  // The addresses that it has lost to another phone, and is not known to have left.
+  Addresses lost() const;
   // It has a lease besides the presumed one.
   bool has_several() const;
   // When time alone may next change the winner of one of its addresses. No record marks that moment.
@@ -70,8 +56,6 @@ class AddressUse {
   void on_barred() { answered_ = false; }
 
  private:
-  LostClaims lost() const;
-
   const Context& context_;
   const table::Table& table_;
   Mac phone_;
@@ -79,8 +63,6 @@ class AddressUse {
   std::optional<Ipv4> previous_;
   std::optional<Ipv4> told_;  // by an advertisement, in this visit
   std::optional<Ipv4> alternative_;
-  LostClaims left_behind_;
-  LostClaims noticed_;
   Time since_;
   Time sent_ = Time::min();
   Time ipv4_asked_ = kNever;  // while on credit, with no sign of IPv4 since

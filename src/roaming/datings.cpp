@@ -48,26 +48,6 @@ Time Datings::latest(const WhenSeen& theirs) const {
   return theirs.ago ? context_.arrived - *theirs.ago : Time::min();
 }
 
-void Datings::on_left_for(Station& station, Anchor router) {
-  LeftClaims left{station.phone, station.use.left_behind()};
-  left.claims.resize(std::min(left.claims.size(), LeftClaims::kMax));
-  if (!left.claims.empty() && router != kSelf)
-    repeat(station, router, encode(left), context_.now + kAnswerWait);
-}
-
-// Nothing answers it, and it is of use only while that router waits for the phone.
-void Datings::repeat(Station& station, Anchor router, const Buffer& message, Time until) {
-  if (mesh_.next_hop(router)) mesh_.send_routed(router, message);
-  if (context_.now + kFresh < until)
-    context_.after(station.retell, kFresh, [=, this, &station] { repeat(station, router, message, until); });
-}
-
-void Datings::on_message(RouterId /*from*/, const LeftClaims& left) {
-  const auto found = stations_.find(left.phone);
-  if (found != stations_.end() && left.claims.size() <= LeftClaims::kMax)
-    found->second.use.on_left_behind(left.claims);
-}
-
 // A phone that is here and awake answers, and that later sighting settles the next question.
 bool Datings::stays_silent(Station& station) {
   if (station.probe_until < std::max(station.where.heard, context_.now - kMerge))

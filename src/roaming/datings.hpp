@@ -20,16 +20,6 @@ struct LastSeen : WhenSeen {
   auto fields() { return std::tie(phone, number, ago, finding); }
 };
 
-// From a phone's old router to its new one, which then need not throw it off to learn that it does not use
-// these.
-struct LeftClaims {
-  static constexpr Topic kTopic = Topic::left_claims;
-  static constexpr size_t kMax = 8;
-  Mac phone;
-  LostClaims claims;
-  auto fields() { return std::tie(phone, claims); }
-};
-
 // Routers tell each other what they have seen of a phone that may be silent.
 //
 // Versions are too coarse to order close sightings, and one that had to outbid a rival's is too late. So each
@@ -37,7 +27,7 @@ struct LeftClaims {
 // a router whose own is later still is right, and lateness can only leave both unsure.
 class Datings {
  public:
-  using Message = std::variant<WhenSeen, LastSeen, LeftClaims>;
+  using Message = std::variant<WhenSeen, LastSeen>;
 
   Datings(Context& context, mesh::Mesh& mesh, Probes& probes, std::map<Mac, Station>& stations,
           std::function<void(Station&)> on_dated)
@@ -53,9 +43,7 @@ class Datings {
   static bool is_tie(const Station& station, const Located& located);
   // The location's router must be in reach. Says when it should be called again.
   Time ask(Station& station, const Located& located);
-  void on_left_for(Station& station, Anchor router);
 
-  void on_message(RouterId from, const LeftClaims& left);
   void on_message(RouterId from, const WhenSeen& question);
   void on_message(RouterId from, const LastSeen& answer);
 
@@ -63,7 +51,6 @@ class Datings {
   std::optional<Duration> age_of(Time sighting) const;
   Time latest(const WhenSeen& theirs) const;
   bool stays_silent(Station& station);
-  void repeat(Station& station, Anchor router, const Buffer& message, Time until);
 
   Context& context_;
   mesh::Mesh& mesh_;

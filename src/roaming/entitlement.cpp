@@ -5,6 +5,7 @@
 namespace tidemesh::roaming {
 
 Time Entitlement::decide(Station& station, Addresses& entitled) {
+  release_lost(station);
   entitled = station.use.won();
   const auto address = station.address_in_use();
   const bool unserved = address && std::ranges::count(entitled, *address) == 0;
@@ -18,11 +19,31 @@ Time Entitlement::challenge(const Station& station, Ipv4 address) const {
   return wait > 0s ? context_.now + wait : kNever;
 }
 
+// Once a phone has shown that it uses another lease, the table says so, and no later router need throw it off
+// to find out.
+void Entitlement::release_lost(Station& station) {
+  const auto used = station.use.shown();
+  const bool served = used && readiness_.ready() && station.use.standing(*used).wins();
+  const Addresses lost = served ? station.use.lost() : Addresses{};
+  if (lost.empty()) {
+    station.lost_since = kNever;
+    return;
+  }
+  const bool news = station.lost_since == kNever;
+  if (news) station.lost_since = context_.now;
+  // A phone with no IPv4 follows the advertisements, each of which withdraws the prefixes that it has lost.
+  // For any other, a prefix says nothing of which IPv4 address is in use.
+  if (station.use.ipv6_only() || station.use.sent() >= station.lost_since) {
+    for (const Ipv4 address : lost) on_unused(station.phone, address);
+  } else if (news) {
+    probes_.keep_up(station, context_.now);
+  }
+}
+
 // The guess is a lease that the phone wins, but it may be using one that it has lost. Only it can say.
 Time Entitlement::ask_about_lost(Station& station) {
-  // Its answer now spares it the doubt at its next router.
-  if (station.use.take_news_of_loss()) probes_.keep_up(station, context_.now);
-  const Addresses lost = station.use.suspected();
+  const bool silent = !station.use.shown() && !station.use.unconfigured();
+  const Addresses lost = silent ? station.use.lost() : Addresses{};
   if (lost.empty() || !station.where.may_be_here()) return station.suspect_since = kNever;
   for (const Addresses& addresses : {station.use.won(), lost}) {
     for (const Ipv4 address : addresses) probes_.once(station, address);

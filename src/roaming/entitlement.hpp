@@ -27,9 +27,12 @@ class Entitlement {
 
   // As Challenges::challenge().
   std::function<Duration(Mac phone, Ipv4 address)> challenge_winner;
+  // The phone has shown that it has left that lost lease for another.
+  std::function<void(Mac phone, Ipv4 address)> on_unused;
 
  private:
   Time challenge(const Station& station, Ipv4 address) const;
+  void release_lost(Station& station);
   Time judge_unserved(Station& station, Ipv4 address, Addresses& entitled);
   Time bar(Station& station, Ipv4 address);
   Time ask_about_lost(Station& station);

@@ -26,7 +26,6 @@ bool Evictions::may_be_asking() const { return context_.now - kFirstRepeat < ass
 
 void Evictions::evict(Time heard) {
   if (gap_ > 0s && heard <= evicted_) return;
-  if (context_.now < spared_until_) return;
   if (context_.now < silent_at(context_, std::max(asked_ + kLongestSilence, evicted_ + gap_))) return;
   evicted_ = context_.now;
   recalling_ = false;

@@ -21,7 +21,6 @@ class Evictions {
   // Waiting this much longer would add to the time that the phone has been given to ask again.
   bool prolongs_wait(Duration longer) const;
   void start_afresh();
-  void spare_for(Duration time) { spared_until_ = context_.now + time; }
   // It speaks DHCP, and yet is back without asking. So it has most likely been served beyond a split
   // meanwhile, which is believed a few times.
   void on_back_with_lease();
@@ -38,7 +37,6 @@ class Evictions {
   Time asked_ = Time::min();
   Time evicted_ = Time::min();
   Duration gap_{};
-  Time spared_until_ = Time::min();
   Time associated_ = Time::min();
   uint8_t gaps_waived_ = 0;
   bool recalling_ = false;

@@ -20,6 +20,14 @@ struct HandedOver {
   auto fields() { return std::tie(address, version); }
 };
 
+// The sender will not outbid the location that the receiver is holding back.
+struct Conceded {
+  static constexpr Topic kTopic = Topic::conceded;
+  Ipv4 address;
+  table::Stamp version = 0;
+  auto fields() { return std::tie(address, version); }
+};
+
 // Express handover: carries a new location to the old router at once, ahead of the flood.
 //
 // Each router on the way installs it before passing it on, and installs it only on the word of its own
@@ -28,7 +36,7 @@ struct HandedOver {
 // missed.
 class Handover {
  public:
-  using Message = std::variant<HandedOver, Outbid>;
+  using Message = std::variant<HandedOver, Outbid, Conceded>;
   // Told that a location published here loses to one that the flood has not brought, and may never.
   using OnBeaten = std::function<void(const Outbid& by)>;
 
@@ -46,6 +54,9 @@ class Handover {
   void on_ask_installed(mesh::NeighbourId neighbour, Reader& in);
   void on_message(RouterId from, const HandedOver& answer);
   void on_message(RouterId from, const Outbid& by);
+  void on_message(RouterId /*from*/, const Conceded& answer) {
+    flood_.on_conceded(answer.address, answer.version);
+  }
 
  private:
   struct Notice {
@@ -81,6 +92,7 @@ class Handover {
   std::optional<Move> read_move(const table::Codec& codec, Reader& in) const;
   void tell(Anchor router, const Message& news);
   bool installed(const Move& move) const { return table_.mark({move.anchor, table::kLocations}) >= move.seq; }
+  Outbid outbid(Anchor loser, Ipv4 address, Location winner) const;
   bool ask_next_hop(const Move& move, Anchor old_router);
   Waiting* wait_for(const Notice& notice, Anchor old_router);
   void remember_asker(Anchor new_router, Anchor old_router, mesh::NeighbourId neighbour);

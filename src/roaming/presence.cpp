@@ -516,7 +516,6 @@ void Presence::displace(const Outbid& by) {
   // A loser's location, or this router's own, says nothing of where the phone is.
   if (locate(station, by.address).kind != Located::Kind::elsewhere) return review_by(station, context_.now);
   station.where.displaced = context_.now;
-  datings_.on_left_for(station, table_.location(by.address).anchor);
   if (station.where.may_be_here()) station.where.state = State::in_doubt;
   probe(station, kShortWait);
 }
@@ -537,7 +536,10 @@ void Presence::on_displaced(const Outbid& by) {
   Station& station = *guest->second;
   const table::Standing standing = station.use.standing(by.address);
   const bool own = names(by.phone, station.phone, by.address);
-  if (!still_ours || !(own ? by.last_run && !standing.barred() : standing.wins())) return displace(by);
+  const bool seen_since =
+      by.held_at_age && station.where.last_seen() > context_.now - *by.held_at_age + kClockSkew;
+  if (!still_ours || !(own ? (by.last_run || seen_since) && !standing.barred() : standing.wins()))
+    return displace(by);
   station.outbid[by.address] = by;
   announce(station, by.address);
 }

@@ -56,11 +56,10 @@ struct Station {
 
   // Datings'.
   Dating dating;
-  Timer retell;
 
   // Entitlement's.
   Time suspect_since = kNever;  // it may be using a lease that it has lost
-  Time unused_since = kNever;   // it seems not to use one that beats another phone
+  Time lost_since = kNever;     // it is served, and has lost another lease
 
   // Probes'.
   Time probe_until = Time::min();

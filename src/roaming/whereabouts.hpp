@@ -27,7 +27,10 @@ struct Outbid {
   table::PhoneTag phone = table::kFirmHolder;
   bool last_run = false;  // it is this router's own, from before it started again
   RouterId router{};      // its own, for a receiver whose table does not have it yet
-  auto fields() { return std::tie(address, version, phone, last_run, router); }
+  // If the sender is holding it back, and waits for an answer: its age, since the receiver may lack its
+  // clock.
+  std::optional<Duration> held_at_age{};
+  auto fields() { return std::tie(address, version, phone, last_run, router, held_at_age); }
 };
 
 struct Whereabouts {

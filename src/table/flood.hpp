@@ -78,6 +78,7 @@ class Flood {
   Mark streamed(NeighbourId neighbour, LogId log) const { return heard_[neighbour].streamed(log); }
   // The neighbour has every location that is in force here, up to `mark`.
   void on_agreed(NeighbourId neighbour, Anchor origin, Mark mark) { heard_[neighbour].vouch(origin, mark); }
+  void on_conceded(Ipv4 address, Stamp version) { usurpers_.on_conceded(address, version); }
   // Where a pull from that neighbour would start.
   Mark wanted_from(NeighbourId neighbour, LogId log) const;
   // Whether that neighbour has something of the log that is wanted, and may be the source of it.

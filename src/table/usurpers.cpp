@@ -1,5 +1,7 @@
 #include "table/usurpers.hpp"
 
+#include <utility>
+
 namespace tidemesh::table {
 namespace {
 
@@ -8,36 +10,29 @@ constexpr Duration kLookGap = 150ms;
 
 }  // namespace
 
+bool Usurpers::predates_era(Stamp version) {
+  if (joined_.era != table_.clock().era()) joined_ = table_.clock().reading_at(context_.now);
+  return version <= joined_.stamp;
+}
+
 // With plain routes, packets do not follow locations. Nor is there anything to keep if the location in force
 // is a rival's already, or its router is out of reach.
-bool Usurpers::usurps(const Move& move) const {
-  if (move.phone == kFirmHolder || context_.settings.routes != RouteMode::anchored) return false;
+bool Usurpers::usurps(const Move& move) {
+  const bool other_clock = predates_era(move.version);
+  if ((move.phone == kFirmHolder && !other_clock) || context_.settings.routes != RouteMode::anchored)
+    return false;
   const Location current = table_.location(move.address);
+  if (!current.known() || current.retired || move.version < current.version ||
+      current.anchor == move.anchor || (current.anchor != kSelf && !mesh_.next_hop(current.anchor)))
+    return false;
+  // Versions from two clocks say nothing of which came first, but ages do. These are in whole seconds.
+  if (other_clock && table_.clock().since(move.version) + 1s > table_.age(current)) return true;
   const auto holder = table_.firm_holder(move.address);
-  return holder && move.phone != *holder && current.known() && !current.retired &&
-         move.version >= current.version && current.anchor != move.anchor &&
-         (current.phone == kFirmHolder || current.phone == *holder) &&
-         (current.anchor == kSelf || mesh_.next_hop(current.anchor));
-}
-
-void Usurpers::on_next_hop_changed(Anchor origin) {
-  make_room(holds_until_, origin + 1);
-  if (holds_until_.size() <= origin) holds_until_.resize(origin + 1, kNever);
-  Time& until = holds_until_[origin];
-  until = mesh_.next_hop(origin) ? std::min(until, context_.now + kLongestHold) : kNever;
-}
-
-void Usurpers::forget(Anchor origin) {
-  held_.erase(origin);
-  if (origin < holds_until_.size()) holds_until_[origin] = kNever;
-}
-
-bool Usurpers::too_late(Anchor origin) const {
-  return origin < holds_until_.size() && context_.now >= holds_until_[origin];
+  return holder && move.phone != kFirmHolder && move.phone != *holder &&
+         (current.phone == kFirmHolder || current.phone == *holder);
 }
 
 std::optional<Run> Usurpers::hold(Anchor origin, const Run& run) {
-  if (too_late(origin)) return std::nullopt;
   const auto before = held_.find(origin);
   const Mark judged =
       std::max(table_.mark({origin, kLocations}), before != held_.end() ? before->second.to : 0);
@@ -65,13 +60,23 @@ bool Usurpers::holds(Anchor origin) const {
   return found != held_.end() && !found->second.moves.empty();
 }
 
+void Usurpers::on_conceded(Ipv4 address, Stamp version) {
+  const auto conceded = [&](const Move& move) { return move.address == address && move.version == version; };
+  for (auto& [origin, held] : held_) {
+    if (std::erase_if(held.moves, conceded) > 0 && held.moves.empty())
+      context_.after(held.look, 0s, [this, freed = origin] { look(freed); });
+  }
+}
+
 void Usurpers::look(Anchor origin) {
   Held& held = held_.at(origin);
-  const bool over = context_.now >= held.until || too_late(origin);
-  std::erase_if(held.moves, [&](const Move& move) { return over || !usurps(move); });
+  std::erase_if(held.moves, [&](const Move& move) { return !usurps(move); });
+  if (context_.now >= held.until && !held.moves.empty())
+    context_.count("holds_unanswered", std::exchange(held.moves, {}).size());
   if (held.moves.empty()) return on_released_(origin);
-  std::ranges::for_each(held.moves, warn_);
   context_.after(held.look, kLookGap, [=, this] { look(origin); });
+  // This router may be the one that is asked, and concede at once.
+  for (const Move& move : std::vector(held.moves)) warn_(move);
 }
 
 }  // namespace tidemesh::table

@@ -7,14 +7,15 @@
 
 namespace tidemesh::table {
 
-// Keeps a firm lease's packets from another phone, whose later location has come from across a split.
+// Keeps a phone's packets from a location that may be wrong, though it has the higher version: another
+// phone's that would take a firm lease's route, or one from a clock that was ahead.
 //
 // All routers must order locations alike, or routes could loop. So that location is not refused, but put off:
-// its log waits while the firm phone's router is told, and publishes a later one still.
+// its log waits while the router that has the route is asked. That either publishes a later one still, or
+// concedes. It always does one of them, so the routers along the way do not each wait their full time.
 class Usurpers {
  public:
-  // The rest of the log has to arrive within a merge's 10 s. This counts from the merge, since each router
-  // along the way would otherwise add its own wait.
+  // For a router that is in reach, and yet does not answer.
   static constexpr Duration kLongestHold = 3s;
 
   // Asks the router that has the address's location to outbid this one.
@@ -31,8 +32,10 @@ class Usurpers {
   // Of a run of locations: the part before its first usurper, if it has one. The log is then held.
   std::optional<Run> hold(Anchor origin, const Run& run);
   bool holds(Anchor origin) const;
-  void on_next_hop_changed(Anchor origin);
-  void forget(Anchor origin);
+  // Whether that version may be from before this router's clock last jumped.
+  bool predates_era(Stamp version);
+  void on_conceded(Ipv4 address, Stamp version);
+  void forget(Anchor origin) { held_.erase(origin); }
 
  private:
   struct Held {
@@ -42,8 +45,7 @@ class Usurpers {
     Timer look;
   };
 
-  bool usurps(const Move& move) const;
-  bool too_late(Anchor origin) const;
+  bool usurps(const Move& move);
   void look(Anchor origin);
 
   Context& context_;
@@ -51,8 +53,8 @@ class Usurpers {
   const mesh::Mesh& mesh_;
   Warn warn_;
   std::function<void(Anchor origin)> on_released_;
-  std::map<Anchor, Held> held_;    // at most one for each anchor
-  std::vector<Time> holds_until_;  // by anchor; kNever while it is out of reach
+  std::map<Anchor, Held> held_;  // at most one for each anchor
+  Reading joined_;               // the clock's, when its era was first noticed
 };
 
 }  // namespace tidemesh::table

@@ -9,6 +9,7 @@
 #include "leasing/masks.hpp"
 #include "mesh/messages.hpp"
 #include "roaming/challenges.hpp"
+#include "roaming/handover.hpp"
 #include "support/phone_frames.hpp"
 #include "table/bits.hpp"
 #include "table/messages.hpp"
@@ -222,7 +223,10 @@ Recording record(Mode mode) {
   mesh.hear(0, Dhcp{.type = DhcpType::release, .from = phone(1), .ciaddr = address(11)}.frame());
   for (const uint16_t number : {0, 1}) {
     const roaming::Challenge challenge{address(10 + number), phone(number), 1, false, true};
-    for (const Buffer& letter : {encode(challenge), encode(roaming::Ruling{challenge, true})}) {
+    for (const Buffer& letter :
+         {encode(challenge), encode(roaming::Ruling{challenge, true}),
+          encode(roaming::Outbid{.address = challenge.address, .version = 999, .held_at_age = 9s}),
+          encode(roaming::Conceded{challenge.address, 999})}) {
       const Buffer letters = encode(mesh::Letters{{{.payload = letter}}});
       mesh.apply(0, {.kind = Step::Kind::unicast, .who = 3, .bytes = packet_of(letters)});
     }

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "store/log.hpp"
 #include "unit/roaming/street.hpp"
@@ -87,12 +86,12 @@ TEST_F(SlowReturnOfPower, TheFirstRouterDoesNotWaitForTheLast) {
   EXPECT_TRUE(posts[0].router->status().ready);
 }
 
-struct LongMergeExpectedToFail : Street {
-  LongMergeExpectedToFail() : Street(12) {}
+struct LongMerge : Street {
+  LongMerge() : Street(12) {}
 };
 
-// The firm lease is the last of many to cross, and the rival's location is too late to be held back.
-TEST_F(LongMergeExpectedToFail, ARivalGetsNoPacketsOfAFirmLeaseThatHasYetToCross) {
+// The firm lease is the last of many to cross, and the rival's location comes seconds after the merge.
+TEST_F(LongMerge, ARivalGetsNoPacketsOfAFirmLeaseThatHasYetToCross) {
   cut(9);
   posts[0].disk = disk_with_leases(0, 60'000);
   start(0);
@@ -112,7 +111,7 @@ TEST_F(LongMergeExpectedToFail, ARivalGetsNoPacketsOfAFirmLeaseThatHasYetToCross
     const auto location = lease(9, winner).location;
     return hosts(11, rival) && location && location->router == posts[11].router->status().id;
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(misdelivered), "misdelivered");
+  EXPECT_FALSE(misdelivered);
 }
 
 }  // namespace

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "unit/roaming/street.hpp"
 
@@ -461,15 +460,12 @@ TEST_F(TwoLeases, OneIsNotThrownOffIfItsLastRoutersFirstWordIsLost) {
   EXPECT_EQ(walker.thrown_off, 0);
 }
 
-using SleepersExpectedToFail = TwoLeases;
-
-// Only that router knew which lease the phone had left behind.
-TEST_F(SleepersExpectedToFail, OneWithALostLeaseIsNotThrownOffAfterItsRouterDies) {
+TEST_F(TwoLeases, OneWithALostLeaseIsNotThrownOffAfterItsRouterDies) {
   Phone& walker = sleeper_that_gave_up_a_lost_lease(*this);
   posts[2].router.reset();
   roam(walker, 1);
   run(4s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(walker.thrown_off, 0), "thrown_off");
+  EXPECT_EQ(walker.thrown_off, 0);
 }
 
 // Its return is still on its way to the daemon when that gives it up.
@@ -496,7 +492,7 @@ TEST_F(OnePhone, APhoneThatRoamsWhileItAsksIsNotThrownOff) {
 }
 
 // The phone's side has been off, so its clock dates the roam before the other side's last sighting.
-TEST_F(SleepersExpectedToFail, AMergeAfterAPowerCutTakesNoRouteFromAPhoneThatCrossed) {
+TEST_F(TwoLeases, AMergeAfterAPowerCutTakesNoRouteFromAPhoneThatCrossed) {
   split();
   posts[2].router.reset();
   run(40s);
@@ -511,7 +507,7 @@ TEST_F(SleepersExpectedToFail, AMergeAfterAPowerCutTakesNoRouteFromAPhoneThatCro
   mend(1);
   run(10s);
   EXPECT_TRUE(hosts(2, guest));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(posts[2].deliveries, deliveries), "deliveries");
+  EXPECT_EQ(posts[2].deliveries, deliveries);
 }
 
 TEST_F(TwoLeases, OneThatAnsweredAfterTheMergeIsNotThrownOffAfterSilentRoams) {
