@@ -57,12 +57,12 @@ class Conflict {
 
   // Those at which something may fall due while both leases are in force.
   std::set<Duration> moments() const {
-    const Duration first = arose_ + timeline_.merge_limit();
+    const Duration first = arose_ + timeline_.merge_limit(arose_);
     std::set<Duration> found{first, over_ - 1us};
     for (const Duration t : timeline_.checkpoints(first, over_)) found.insert(t);
     for (const Hold* hold : holds_) {
       for (const Use& use : inquiry_.ledger.uses(hold->phone)) found.insert(use.begin + kTimeToThrowOff);
-      for (const Bid& bid : inquiry_.ledger.bids(hold->phone)) found.insert(bid.t + refuse_limit());
+      for (const Bid& bid : inquiry_.ledger.bids(hold->phone)) found.insert(bid.t + refuse_limit(bid.t));
     }
     std::erase_if(found, [&](Duration t) {
       return t < first || t >= over_ || !inquiry_.in_force(*holds_[0], t) ||
@@ -71,7 +71,7 @@ class Conflict {
     return found;
   }
 
-  Duration refuse_limit() const { return kTimeToRefuse + timeline_.slack(); }
+  Duration refuse_limit(Duration t) const { return kTimeToRefuse + timeline_.slack(t); }
 
   // The routers that have had their time with both claims.
   std::vector<RouterIndex> due_at(Duration t) const {
@@ -88,7 +88,7 @@ class Conflict {
   bool differ(RouterIndex a, RouterIndex b, Duration t) const {
     const auto news = [&](const TableEvent* event) {
       if (event->kind == EventKind::conflict || event->kind == EventKind::location) return false;
-      if (event->t <= t - timeline_.known_limit() || event->t > t) return false;
+      if (event->t <= t - timeline_.known_limit(t) || event->t > t) return false;
       // A restart forgets a running claim, whose return then changes the rank of the one from the disk.
       const TableEvent* last = nullptr;
       for (const TableEvent* old : inquiry_.said.about(address_, event->router)) {
@@ -138,7 +138,7 @@ class Conflict {
       return miss(t, "{} lost, and {} has not deauthenticated it", inquiry_.phone(hold.phone),
                   inquiry_.router(stay->router));
     }
-    const Duration asked = t - refuse_limit();
+    const Duration asked = t - refuse_limit(t);
     const auto asks = [&](const Bid& bid) {
       return bid.t == asked && bid.sight->address == address_ &&
              (!bid.heard() || bid.sight->asking != Asking::discover);
@@ -171,7 +171,7 @@ class Conflict {
     const RouterIndex judge = loser.ending->router;
     if (!inquiry_.belongs(address_, judge) || !knows(inquiry_, judge, winner, loser.end)) return;
     inquiry_.saw(loser.ended_by(Saw::nak) ? "losers_refused" : "losers_renumbered");
-    const Duration due = loser.end + timeline_.merge_limit();
+    const Duration due = loser.end + timeline_.merge_limit(loser.end);
     const auto reports = [&](const TableEvent& event) {
       return event.kind == EventKind::conflict && event.other == loser.phone && event.t <= due;
     };

@@ -56,7 +56,7 @@ std::vector<Duty> duties(const Inquiry& inquiry, const Sight& ack, Duration unti
       // One that started again since the ACK has only its disk, and needs time to spread that.
       const auto passes_on = [&](RouterIndex keeper) {
         const bool spread = keeper == router ||
-                            timeline.has_run(keeper, ack.t, timeline.known_limit()) <= t ||
+                            timeline.has_run(keeper, ack.t, timeline.known_limit(ack.t)) <= t ||
                             timeline.settled(keeper, t - timeline.known_limit(t), t);
         // The claim was written between these two, and an old disk may be from then.
         const bool kept =

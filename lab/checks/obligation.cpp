@@ -17,17 +17,18 @@ constexpr Duration kListsError = 2s;
 // The phone walked across a split that has just healed, so the far side brings a rival location.
 bool location_in_doubt(const Inquiry& inquiry, PhoneIndex phone, const Stay& stay, Duration t) {
   const Timeline& timeline = inquiry.timeline;
-  const Duration since = t - timeline.merge_limit();
+  const Duration since = t - timeline.merge_limit(t);
   for (const Merge& merge : timeline.merges()) {
     if (merge.t <= since || merge.t > t) continue;
     for (const Stay& earlier : inquiry.ledger.stays(phone)) {
       if (earlier.begin >= stay.begin || earlier.end < 0s) continue;
       // What the old router last announced had reached this one, so no side has anything newer.
       const bool told =
-          timeline.together(earlier.router, stay.router, earlier.end - timeline.known_limit(),
+          timeline.together(earlier.router, stay.router, earlier.end - timeline.known_limit(earlier.end),
                             earlier.end - 1us) &&
-          (earlier.begin + timeline.known_limit() < earlier.end ||
-           timeline.together(earlier.router, stay.router, earlier.end, earlier.end + timeline.known_limit()));
+          (earlier.begin + timeline.known_limit(earlier.begin) < earlier.end ||
+           timeline.together(earlier.router, stay.router, earlier.end,
+                             earlier.end + timeline.known_limit(earlier.end)));
       if (!told && timeline.fragment(merge.sides[0][0], merge.t) == timeline.fragment(stay.router, merge.t))
         return true;
     }
@@ -38,7 +39,7 @@ bool location_in_doubt(const Inquiry& inquiry, PhoneIndex phone, const Stay& sta
     return earlier.begin < stay.begin && spell != nullptr && spell->booted < spell->begin &&
            t < spell->settled &&
            !timeline.together(earlier.router, stay.router, earlier.begin,
-                              std::min(earlier.end + timeline.known_limit(), t));
+                              std::min(earlier.end + timeline.known_limit(earlier.end), t));
   });
 }
 
@@ -86,7 +87,7 @@ Duration first_word(const Inquiry& inquiry, PhoneIndex phone, const Stay& stay, 
 // address only to a router that knows its lease. An access point that still listed it reports not even that.
 bool unheard(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {
   const Timeline& timeline = inquiry.timeline;
-  const Duration since = t - timeline.reach_limit();
+  const Duration since = t - timeline.reach_limit(t);
   const Duration findable = findable_from(inquiry.ledger, hold, t);
   const Spell* spell = timeline.spell_at(stay.router, t);
   if (spell != nullptr && greeting_lost(inquiry, stay, *spell, findable) &&
@@ -100,7 +101,7 @@ bool unheard(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duratio
 // Another phone has a claim that may beat its own. Or its router need not know its lease, and so cannot tell
 // it from another station that uses the address.
 bool disputed(const Inquiry& inquiry, const Hold& hold, RouterIndex router, Duration t) {
-  const Duration since = t - inquiry.timeline.merge_limit();
+  const Duration since = t - inquiry.timeline.merge_limit(t);
   const auto uses_it = [&](PhoneIndex phone) {
     return phone != hold.phone && std::ranges::any_of(inquiry.ledger.uses(phone), [&](const Use& use) {
              if (use.address != hold.address || use.begin > t || use.end < since) return false;
@@ -126,7 +127,7 @@ Duration findable_from(const Ledger& ledger, const Hold& hold, Duration t) {
 
 bool order_in_doubt(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {
   const Timeline& timeline = inquiry.timeline;
-  const Duration since = t - timeline.merge_limit();
+  const Duration since = t - timeline.merge_limit(t);
   const auto started_since = [&](RouterIndex router, Duration then) {
     const Spell* spell = timeline.spell_at(router, t);
     return spell != nullptr && then < spell->booted;
@@ -141,13 +142,13 @@ bool order_in_doubt(const Inquiry& inquiry, const Hold& hold, const Stay& stay, 
     if (steady && stay.begin <= since) return false;
     const bool listed =
         started_since(earlier.router, earlier.begin) || started_since(stay.router, first->begin);
-    const Duration error = (listed ? kListsError : kDatingError) + timeline.slack();
+    const Duration error = (listed ? kListsError : kDatingError) + timeline.slack(stay.begin);
     const auto just_before = [&](const Sight* sight) {
       return (sight->saw == Saw::associated || sight->saw == Saw::ack) && sight->router == earlier.router &&
              first->begin - error < sight->t && sight->t <= stay.begin;
     };
     // Its location has come, and the router itself is out of reach again.
-    const bool lost = !timeline.together(earlier.router, stay.router, t - timeline.reach_limit(), t) &&
+    const bool lost = !timeline.together(earlier.router, stay.router, t - timeline.reach_limit(t), t) &&
                       timeline.ever_together(earlier.router, stay.router, since, t);
     return lost || std::ranges::any_of(inquiry.ledger.sights(hold.phone), just_before);
   };
@@ -164,15 +165,15 @@ bool owed(const Inquiry& inquiry, PhoneIndex phone, Duration t, Duration missing
   const Stay* stay = inquiry.ledger.stay_at(phone, t);
   const Hold* hold = inquiry.ledger.hold_at(phone, t);
   if (stay == nullptr || hold == nullptr || !timeline.settled(stay->router, t, t)) return false;
-  if (findable_from(inquiry.ledger, *hold, t) + timeline.reach_limit() > t) return false;
+  if (findable_from(inquiry.ledger, *hold, t) + timeline.reach_limit(t) > t) return false;
   if (inquiry.ledger.cloned(phone, t) || !inquiry.belongs(hold->address, stay->router)) return false;
   if (unheard(inquiry, *hold, *stay, t) || location_in_doubt(inquiry, phone, *stay, t)) return false;
   // Whoever wins a conflict, by its deadline the phone either gets its packets or has been thrown off.
-  const Duration since = t - timeline.merge_limit();
+  const Duration since = t - timeline.merge_limit(t);
   if (missing_since <= since && timeline.settled(stay->router, since, t))
     return !unheard(inquiry, *hold, *stay, since);
   return !disputed(inquiry, *hold, stay->router, t) &&
-         !disputed(inquiry, *hold, stay->router, std::max(stay->begin, t - timeline.reach_limit()));
+         !disputed(inquiry, *hold, stay->router, std::max(stay->begin, t - timeline.reach_limit(t)));
 }
 
 }  // namespace tidemesh::lab
