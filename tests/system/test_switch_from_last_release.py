@@ -33,7 +33,8 @@ pytestmark = pytest.mark.skipif(not (OLD / "tidemeshd").exists(), reason="tests/
 def install(release: Path, router: Router) -> None:
     router.program = [router.folder / "tidemeshd"]
     # The upgrade's step for a district with no operator's key.
-    router.settings["unsigned_orders"] = True if release == NEW and not router.settings.get("operator_key") else None
+    unsigned = release == NEW and not router.settings.get("operator_key")
+    router.settings["unsigned_orders"] = unsigned or None
     shutil.copy(release / "tidemeshd", router.folder / "fresh")
     os.rename(router.folder / "fresh", router.folder / "tidemeshd")
 
