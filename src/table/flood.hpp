@@ -64,7 +64,7 @@ class Flood {
   // How often a router has come into reach, or left it.
   uint32_t reach_changes() const { return reach_changes_; }
   // The route to a router's last run may outlive it for a moment.
-  std::vector<uint32_t> hardware_in_reach() const;
+  size_t routers_in_reach() const;
   // Nothing until all the marks that it speaks for have come.
   std::optional<Word> word_from(NeighbourId neighbour) const;
   // Other routers, in order.

@@ -67,20 +67,10 @@ bool Readiness::holds_enough_disks() const {
 
 void Readiness::watch_reach() {
   if (std::exchange(reach_changes_, flood_.reach_changes()) != flood_.reach_changes())
-    reached_ = flood_.hardware_in_reach().size();
+    reached_ = flood_.routers_in_reach();
   if (informed() || reached_ < most_reached_) return;
   most_reached_ = reached_;
   reached_most_ = context_.now;
-}
-
-// A router that only restarts has nothing new on its disk, and a wave of restarts would never let this one
-// finish.
-bool Readiness::meets_newcomer() {
-  if (std::exchange(informed_after_, flood_.reach_changes()) == flood_.reach_changes()) return false;
-  const size_t before = met_.size();
-  const std::vector<uint32_t> reached = flood_.hardware_in_reach();
-  met_.insert(reached.begin(), reached.end());
-  return met_.size() > before || met_.size() >= kMaxAnchors;
 }
 
 // Power may come back street by street, so a router that comes after the first look brings its disk as in a
@@ -126,7 +116,7 @@ Readiness::Step Readiness::advance() {
     }
   }
   // Routes come before logs, so a router that has just come may have leases and not have said so yet.
-  if (stage_ == Stage::informed && meets_newcomer()) wait_again(Stage::caught_up);
+  if (stage_ == Stage::informed && flood_.reach_changes() != informed_after_) wait_again(Stage::caught_up);
   if (context_.now < due() || !in_step() || awaits_links()) return Step::none;
   if (!caught_up()) {
     stage_ = Stage::caught_up;
@@ -136,14 +126,12 @@ Readiness::Step Readiness::advance() {
   if (stage_ == Stage::caught_up) {
     if (!has_heard_all()) return Step::none;
     expect(most_reached_);
-    meets_newcomer();
+    informed_after_ = flood_.reach_changes();
   }
   stage_ =
       context_.now < formation_.over_at() || draining_ || awaits_copies() ? Stage::informed : Stage::ready;
   has_served_ = has_served_ || stage_ == Stage::ready;
-  if (stage_ != Stage::ready) return Step::none;
-  met_ = {};
-  return Step::ready;
+  return stage_ == Stage::ready ? Step::ready : Step::none;
 }
 
 }  // namespace tidemesh::table

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <boost/container/flat_set.hpp>
-
 #include "table/catch_up.hpp"
 #include "table/formation.hpp"
 
@@ -62,7 +60,6 @@ class Readiness {
   bool table_in_reach() const;
   bool holds_enough_disks() const;
   void watch_reach();
-  bool meets_newcomer();
   bool awaits_disks();
   bool has_heard_all();
   void take_as_whole();
@@ -88,7 +85,6 @@ class Readiness {
   Time reached_most_ = Time::min();  // last
   std::optional<Time> disks_awaited_since_;
   std::vector<Anchor> unread_disks_;
-  boost::container::flat_set<uint32_t> met_;  // by hardware address, until it is ready; at most kMaxAnchors
 };
 
 }  // namespace tidemesh::table
