@@ -12,7 +12,8 @@ constexpr Duration kLook = 100ms;
 constexpr Duration kMoment = 400ms;
 // Links lose a few by themselves.
 constexpr uint32_t kMostSyns = 5;
-constexpr Duration kFirstMoments = 2s;
+// For a datagram flow whose exit works again.
+constexpr Duration kTimeToGoBack = 5s;
 
 // Judges one connection, from its events in order.
 class Life {
@@ -26,7 +27,9 @@ class Life {
       opening_ = &event;
       return;
     }
-    if (opening_ != nullptr) event.kind == Kind::waited ? on_wait(event) : on_reset(event);
+    if (opening_ == nullptr) return;
+    if (event.kind == Kind::strayed) return on_stray(event);
+    event.kind == Kind::waited ? on_wait(event) : on_reset(event);
   }
 
  private:
@@ -95,22 +98,40 @@ class Life {
     return false;
   }
 
-  // Its exit failed in its first moments, and it has had no answer. To the routers it is a handshake that
-  // never got out, which is owed another exit.
-  bool never_began(const ConnectionEvent& event) const {
-    if (event.kind != Kind::moved || !event.unanswered) return false;
-    for (Duration at = opening_->t; at < std::min(event.t, opening_->t + kFirstMoments); at += kLook) {
-      if (!works(at)) return true;
-    }
-    return false;
+  // A fault excuses nothing once the connection has worked again. But the border's NAT has forgotten it after
+  // a power cut, which may show at any later packet.
+  bool is_forfeit(const ConnectionEvent& event) const {
+    const Duration since = event.t - event.silence - timeline_.reach_limit();
+    return timeline_.lost_power(exit(), opening_->t - kLook, event.t) || long_lost(since, event.t) ||
+           met_a_clone(event.t);
   }
 
-  // A fault excuses nothing once the connection has worked again.
+  // A datagram flow may move while its exit is out of reach, and must then go back.
+  void on_stray(const ConnectionEvent& event) {
+    waiting_since_ = event.t;
+    Duration worked = event.t;
+    const Duration heard = event.t - event.silence - timeline_.reach_limit();
+    // A router that was apart from the exit may not have heard of the merge when the phone comes.
+    const auto usable = [&](Duration t) {
+      return works(t) && timeline_.together(exit(), place(event.t), t, t);
+    };
+    while (worked >= heard && usable(worked)) worked -= kLook;
+    const bool was_lost = worked >= heard;
+    if ((was_lost && event.t - worked <= kTimeToGoBack + timeline_.slack()) || is_forfeit(event))
+      return inquiry_.saw("datagrams_strayed");
+    if (was_lost) {
+      inquiry_.violate(Check::connection_kept, event.t,
+                       "{} has not gone back from {}, though its border has worked since t={:.3f}", name(),
+                       inquiry_.router(event.router), to_seconds(worked));
+    } else {
+      inquiry_.violate(Check::connection_kept, event.t, "{} moved to {}, though its border works", name(),
+                       inquiry_.router(event.router));
+    }
+    opening_ = nullptr;
+  }
+
   void on_reset(const ConnectionEvent& event) {
-    const Duration since = event.t - event.silence - timeline_.reach_limit();
-    // The border's NAT has forgotten it, which may show at any later packet.
-    if (timeline_.lost_power(exit(), opening_->t - kLook, event.t) || long_lost(since, event.t) ||
-        met_a_clone(event.t) || never_began(event)) {
+    if (is_forfeit(event)) {
       inquiry_.saw("resets_excused");
       inquiry_.saw("connections_ended", event.kind == Kind::ended);
     } else if (event.kind == Kind::ended) {

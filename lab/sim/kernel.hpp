@@ -10,7 +10,7 @@ namespace tidemesh::lab {
 
 // A model of what Linux does round the BPF programs of one router: its interfaces and their queues, and a
 // border's routes, NAT and firewall. The programs outlive their daemon, but not the power.
-class Kernel {
+class Kernel final : public os::Hub {
  public:
   // What it gives frames to. Only on_socket() may call back.
   class Outside {
@@ -23,8 +23,6 @@ class Kernel {
     virtual void on_socket(Port port, Bytes frame) = 0;
     // A copy for a replay.
     virtual void on_delivered(Bytes frame) = 0;
-    // One that a program has sent in by the hub, and that is not IP.
-    virtual void on_hub_frame(Bytes frame) = 0;
     // The ring of the newest programs is no longer empty.
     virtual void on_alerts() = 0;
   };
@@ -51,12 +49,16 @@ class Kernel {
   void receive(Port port, Bytes frame);
   // As from a packet socket.
   void send(Interface interface, Bytes frame) { leave(interface, Frame(frame)); }
+  void send(Bytes frame) override { send(kHubIndex, frame); }
+  // What a border's daemon does every few seconds.
+  void sweep_bindings();
   // Of the queues for that place in Tables::outlets.
   void set_pace(uint8_t place, uint32_t ns_per_byte) { shapers_[place].ns_per_byte = ns_per_byte; }
   void wake();
   ConnectionTracking& tracking() { return tracking_; }
 
  private:
+  bool exchange(Buffer& frame) override;
   int run(ModelForwarding& daemons, Programs::Name program, Frame& frame);
   // Gives whether the frame is to go on its way.
   bool filter(ModelForwarding& daemons, Programs::Name program, Frame& frame);
@@ -77,8 +79,9 @@ class Kernel {
   Duration clock_offset_{};
   std::shared_ptr<ModelForwarding> newest_;
   std::shared_ptr<ModelForwarding> in_charge_;
-  bool listened_to_ = false;  // a daemon has its sockets open
-  int redirects_ = 0;         // that the frame in hand has had
+  bool listened_to_ = false;      // a daemon has its sockets open
+  int redirects_ = 0;             // that the frame in hand has had
+  std::optional<Buffer> answer_;  // to the daemon's question
   ConnectionTracking tracking_;
   boost::container::flat_map<uint8_t, Shaper> shapers_;
   Time dequeue_at_ = kNever;

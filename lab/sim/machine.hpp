@@ -39,6 +39,7 @@ class Machine : Host, Kernel::Outside {
   using Input = std::function<void()>;
 
   Forwarding& forwarding() override { return kernel_.newest(); }
+  ExitTables& exit_tables() override { return kernel_.newest().exits(); }
   void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) override;
   void send_access(Bytes frame) override { send(Port::access, frame); }
   void deauthenticate(Mac phone) override { world_.deauthenticate(now_, index_, phone); }
@@ -47,8 +48,6 @@ class Machine : Host, Kernel::Outside {
   std::optional<Time> last_heard(Ipv4 address) override {
     return maps().last_heard(settings_.pool.index(address));
   }
-  void send_again(Bytes packet) override;
-  UnsureBacklog unsure_backlog() override;
   void save(Bytes bytes, bool replace) override;
   TableFile* table_file() override { return &table_file_; }
   void report(const Event& event) override;
@@ -57,7 +56,6 @@ class Machine : Host, Kernel::Outside {
   void wake_at(Time time) override { world_.wake_at(time, index_, 0); }
   void on_socket(Port port, Bytes frame) override;
   void on_delivered(Bytes frame) override;
-  void on_hub_frame(Bytes frame) override;
   void on_alerts() override;
 
   os::Maps& maps() { return kernel_.newest().maps(); }
@@ -102,12 +100,10 @@ class Machine : Host, Kernel::Outside {
   Upstreams upstream_ = Upstream::working;
   Time upstream_known_at_ = kNever;  // when the daemon's checks will have found it out
   bool paused_ = false;
-  bool phones_last_ = false;        // in this pause
-  std::vector<Input> backlog_;      // of a daemon that is paused or busy
-  std::vector<Input> put_off_;      // phones' frames, which join its end at the resume
-  std::array<size_t, 2> queued_{};  // frames in it, by Port
-  size_t unread_guesses_ = 0;
-  bool guesses_lost_ = false;
+  bool phones_last_ = false;                           // in this pause
+  std::vector<Input> backlog_;                         // of a daemon that is paused or busy
+  std::vector<Input> put_off_;                         // phones' frames, which join its end at the resume
+  std::array<size_t, 2> queued_{};                     // frames in it, by Port
   std::vector<std::pair<Time, Buffer>> routine_;       // unread multicasts, with their times of arrival
   std::deque<std::tuple<Time, Port, Buffer>> outbox_;  // frames that a slow daemon has yet to get to
   Time exit_at_ = kNever;                              // in a restart
@@ -118,6 +114,7 @@ class Machine : Host, Kernel::Outside {
   Time began_;
   Time scenario_end_ = kNever;
   std::optional<double> busy_share_;
+  uint64_t hints_made_wrong_ = 0;
   uint64_t pages_at_begin_ = 0;
   uint64_t pages_at_end_ = 0;
 };

@@ -39,9 +39,9 @@ Loaded::Loaded(const Kernel& kernel, uint64_t salt)
 ModelForwarding::ModelForwarding(Kernel& kernel, uint64_t salt)
     : Loaded(kernel, salt),
       MapForwarding(kernel.facts().pool, maps(), next_hops()),
-      OldExits(programs(), maps(), kernel.tracking()),
       kernel_(kernel),
       facts_(kernel.facts()),
+      exits_(maps(), kernel),
       is_watched_(facts_.pool.size() / facts_.watch.sample() + 1) {}
 
 void ModelForwarding::set_radio(bool up) {
@@ -177,6 +177,7 @@ std::optional<Preserved> ModelForwarding::inherit_from(ModelForwarding& last) {
 }
 
 void ModelForwarding::take_over() {
+  exits_.inherit_hints();
   MapForwarding::take_over();
   if (!kernel_.restarting()) return;
   kernel_.take_over();

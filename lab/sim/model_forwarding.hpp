@@ -1,7 +1,7 @@
 #pragma once
 
+#include "linux/kernel/map_exits.hpp"
 #include "linux/kernel/map_forwarding.hpp"
-#include "sim/old_exits.hpp"
 #include "sim/programs.hpp"
 #include "world/engine.hpp"
 #include "world/tracer.hpp"
@@ -46,7 +46,7 @@ class Loaded : os::NeighbourTable {
 
 // One daemon's programs and maps, which the real daemon's code fills. This adds what stands for the restart
 // file, and tells the tracer and the watch for loops of each change.
-class ModelForwarding final : public Loaded, public os::MapForwarding, public OldExits {
+class ModelForwarding final : public Loaded, public os::MapForwarding {
  public:
   ModelForwarding(Kernel& kernel, uint64_t salt);
 
@@ -72,6 +72,7 @@ class ModelForwarding final : public Loaded, public os::MapForwarding, public Ol
   // Nothing if that daemon has preserved too little.
   std::optional<Preserved> inherit_from(ModelForwarding& last);
   void set_radio(bool up);
+  os::MapExits& exits() { return exits_; }
 
   // The addresses in the watch's sample that have ever had a host route here.
   const std::vector<Ipv4>& watched() const { return watched_; }
@@ -89,6 +90,7 @@ class ModelForwarding final : public Loaded, public os::MapForwarding, public Ol
 
   Kernel& kernel_;
   const RouterFacts& facts_;
+  os::MapExits exits_;
   std::vector<Ipv4> watched_;
   std::vector<bool> is_watched_;  // by place in the sample
   Preserved preserved_;           // but for its hosts and deliveries, which the maps show

@@ -179,10 +179,6 @@ void Prober::on_arrived(ProbeId probe, RouterIndex uplink) {
   if (uplink != kNone) uplink_ = uplink;
   const auto task = std::ranges::find(tasks_, probe.series, &Task::number);
   if (task == tasks_.end()) return;
-  for (Task& each : tasks_) {
-    if (!task->series.upstream && each.connection.port == task->connection.port)
-      each.connection.unanswered = false;
-  }
   if (task->since == kNever) return;
   if (task->series.stream() && (task->series.kind != Kind::reroute || now() < task->since)) return;
   if (task->series.kind == Kind::handover) {
@@ -211,9 +207,9 @@ void Prober::on_connection_used(ProbeId probe, uint16_t port, const Outside& fro
   if (connection.port != port) return;
   // Any series but a stream ends with this packet, so there is nothing to keep.
   if (task->series.stream() &&
-      !connection.on_packet(phone_.site().shard().log(), now(), phone_.index(), from))
+      !connection.on_datagram(phone_.site().shard().log(), now(), phone_.index(), from))
     return task->connect_again();
-  newest_ = {port, kConnectionPort, from, now()};
+  if (!task->series.stream() || from == connection.outside) newest_ = {port, kConnectionPort, from, now()};
 }
 
 void Prober::on_refused(uint16_t port) {
@@ -230,7 +226,7 @@ void Prober::send_on_connection(Task& task) {
   Connection& connection = task.connection;
   if (!connection.open()) {
     if (connection.port == 0 || now() - connection.heard >= kConnectAgain)
-      connection = {ephemeral_port(connections_++), kConnectionPort, {}, now(), true};
+      connection = {ephemeral_port(connections_++), kConnectionPort, {}, now()};
   } else if (phone_.associated() && now() - std::max(connection.heard, task.waited_at) >= kImpatience) {
     connection.note(phone_.site().shard().log(), now(), phone_.index(), here(),
                     ConnectionEvent::Kind::waited);
@@ -462,7 +458,8 @@ Datagram Prober::record(Task& task, Time when, RouterIndex from, PhoneIndex rece
   const bool off_prefix =
       task.series.upstream && task.series.ipv6 &&
       phone_.stack().address6() != address_in(plan_.pool.subnet_of(address), phone_.mac());
-  log.sent.push_back({id, from, address, when - Time{}, off_prefix, task.connection.outside.uplink});
+  const RouterIndex exit = task.series.upstream ? task.connection.left_by : task.connection.outside.uplink;
+  log.sent.push_back({id, from, address, when - Time{}, off_prefix, exit});
   // These are far apart, so one that faded would leave it open whether the phone was reached in time.
   constexpr uint32_t kFirstOverdue = 5;
   const bool sparse = task.series.kind == Kind::arrival || task.series.kind == Kind::stay;

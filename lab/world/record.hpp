@@ -122,11 +122,12 @@ struct Delivery {
 // Something befell a call, a download or a background flow that goes through NAT.
 struct ConnectionEvent {
   enum class Kind : uint8_t {
-    tried,   // the phone sent a SYN
-    opened,  // its first packet left, by `router`
-    moved,   // a packet left by `router` under another public address or port, which reset it
-    waited,  // the phone sent on it, after a second or more with no answer
-    ended,   // the phone was told so, by RST or ICMP
+    tried,    // the phone sent a SYN
+    opened,   // its first packet left, by `router`
+    moved,    // a packet left by `router` under another public address or port, which reset it
+    strayed,  // a datagram left by `router`, which is not its exit, so the host ignored it
+    waited,   // the phone sent on it, after a second or more with no answer
+    ended,    // the phone was told so, by RST or ICMP
   };
 
   Duration t{};
@@ -135,8 +136,7 @@ struct ConnectionEvent {
   PhoneIndex phone = 0;
   uint16_t port = 0;
   uint16_t host_port = 0;
-  Duration silence{};       // since it last worked
-  bool unanswered = false;  // it is of datagrams, and none has reached the phone
+  Duration silence{};  // since it last worked
 
   auto operator<=>(const ConnectionEvent&) const = default;
 };

@@ -116,7 +116,7 @@ std::optional<Packet> parse_packet(Bytes frame) {
   packet.payload = ip.subspan(header, total - header);
   size_t option = packet.v6 ? kIpv6Header : kIpv4Header;
   if (header <= option || (!packet.v6 && ip[option] != kWrappingOption4)) return packet;
-  if (header - option >= kDetourOption) {
+  if ((packet.v6 ? ip[option + 3] + kFraming : ip[option + 1]) == kDetourOption) {
     packet.detour = ip.subspan(option + kFraming, kDetourOption - kFraming);
     option += kDetourOption;
   }

@@ -116,7 +116,8 @@ Health Admin::health() const {
 
 std::optional<Load> Admin::load() const {
   if (!installation.has_uplink) return std::nullopt;
-  Load load = views.let_out();
+  const auto [phones, flows] = context_.host.exit_tables().carried();
+  Load load{phones, flows};
   std::tie(load.kbps_in, load.kbps_out) = installation.uplink_kbps();
   return load;
 }
@@ -128,7 +129,9 @@ Tracer::Step Admin::step_to_phone(Ipv4 address, bool v4) const {
   if (!location->here) return {Hop::Outcome::no_route, location->router.hardware(), location->via};
   if (!delivers(address)) return {Hop::Outcome::phone_gone};
   Tracer::Step step{.outcome = Hop::Outcome::delivers, .exits = exits_of(address)};
-  if (const auto used = exits_of(address, v4); views.wraps() && !used.empty())
+  const ExitPlan* plan = views.plan_of(address);
+  if (const auto used = exits_of(address, v4);
+      plan != nullptr && !plan->at(v4 ? 1 : 0).alone && !used.empty())
     step.wraps_for = used.front().exit;
   return step;
 }
@@ -174,14 +177,18 @@ std::vector<ExitUse> Admin::exits_of(Ipv4 address, std::optional<bool> only_v4) 
   };
   for (const bool v4 : {true, !context_.settings.pool.ipv6}) {
     if (v4 != only_v4.value_or(v4)) continue;
-    if (const std::optional<ExitId> best = borders.best(v4)) use_of(*best).takes_new = true;
+    const ExitPlan* plan = views.plan_of(address);
+    if (const auto next = plan != nullptr ? plan->at(v4 ? 1 : 0).opens : borders.best(v4))
+      use_of(*next).takes_new = true;
   }
-  for (const Flow& flow : context_.host.forwarding().flows(FlowSide::hosted, address)) {
-    if (!flow.exit || flow.closing || flow.state == Flow::State::ended) continue;
-    if (flow.v4() != only_v4.value_or(flow.v4())) continue;
-    ExitUse& use = use_of(*flow.exit);
+  for (const Hint& hint : context_.host.exit_tables().hints()) {
+    const bool v4 = hint.flow.v4();
+    if (hint.owner != address || !hint.exit || hint.ended || (hint.ends && hint.ends->closed()) ||
+        v4 != only_v4.value_or(v4))
+      continue;
+    ExitUse& use = use_of(*hint.exit);
     ++use.flows;
-    use.lost |= !borders.serves(use.exit, flow.v4());
+    use.lost |= !borders.serves(use.exit, v4);
   }
   std::ranges::stable_sort(uses, std::greater(), &ExitUse::flows);
   uses.resize(std::min(uses.size(), Hop::kMostExits));

@@ -22,9 +22,8 @@ class Admin final : Channels::Listener {
     // The routers in the lease file.
     std::function<std::set<uint32_t>()> seats = [] { return std::set<uint32_t>(); };
     std::function<bool(Mac, Ipv4)> hosts = [](Mac, Ipv4) { return true; };
-    std::function<bool(Ipv4)> routed;                       // to some router, whether or not it has a lease
-    std::function<bool()> wraps = [] { return false; };     // phones' packets name their exits
-    std::function<Load()> let_out = [] { return Load(); };  // without the rates
+    std::function<bool(Ipv4)> routed;  // to some router, whether or not it has a lease
+    std::function<const ExitPlan*(Ipv4)> plan_of = [](Ipv4) { return nullptr; };
     // For a phone whose lease is not known here: its router, and there its MAC address.
     std::function<std::optional<Anchor>(Ipv4)> anchor_of = [](Ipv4) { return std::nullopt; };
     std::function<std::optional<Mac>(Ipv4)> guest_at = [](Ipv4) { return std::nullopt; };

@@ -7,7 +7,6 @@
 #include "admin/management.hpp"
 #include "border/uplink_probe.hpp"
 #include "linux/bpf/checks.hpp"
-#include "linux/bpf/let_out.hpp"
 #include "linux/kernel/exits.hpp"
 #include "linux/kernel/networks.hpp"
 #include "linux/kernel/routes.hpp"
@@ -206,16 +205,10 @@ void Chains::from_district() {
   rule(kClampSegments);
   rule("ct state established oifname {uplink} accept");  // nearly every packet, so it comes first
   if (policy_.nat) {
-    constexpr const char* kUnknown =
-        "meta nfproto ipv4 ct state new tcp flags & (fin | syn | rst | ack) != syn";
-    rule("{0} @ll,48,32 {1:#x}-{2:#x} counter reject with tcp reset comment \"its translation is lost\"",
-         kUnknown, bpf::kMayReset, bpf::kAstray);
-    rule(
-        "meta l4proto 6 ct state invalid @ll,48,32 {0:#x} counter reject with tcp reset comment \"it has "
-        "another exit\"",
-        bpf::kAstray);
     // Under this border's address it would draw a reset, and the connection may yet go on by its own.
-    rule("{0} counter drop comment \"from the middle of an unknown connection\"", kUnknown);
+    rule(
+        "meta nfproto ipv4 ct state new tcp flags & (fin | syn | rst | ack) != syn counter drop comment "
+        "\"from the middle of an unknown connection\"");
     rule(
         "meta nfproto ipv4 oifname {uplink} ct state invalid,untracked counter drop "
         "comment \"NAT would pass over it\"");

@@ -11,8 +11,10 @@ void forget_old_questions() {
   const int64_t life = std::stoll(Sysctls().read("netfilter/nf_conntrack_udp_timeout"));
   Netlink deleter(0, NETLINK_NETFILTER);
   const auto on_entry = [&](const nfgenmsg& header, const Attributes& entry) {
-    const Tuple tuple = Tuple::in(entry.nested(CTA_TUPLE_ORIG));
-    if (tuple.protocol != IPPROTO_UDP || static_cast<uint16_t>(tuple.ports) != kDns) return;
+    const Attributes transport = entry.nested(CTA_TUPLE_ORIG).nested(CTA_TUPLE_PROTO);
+    if (transport.get<uint8_t>(CTA_PROTO_NUM) != IPPROTO_UDP ||
+        Reader(transport.bytes(CTA_PROTO_DST_PORT)).u16() != kDns)
+      return;
     // One that went on after its first seconds is assured, and may be a VPN's.
     if ((Reader(entry.bytes(CTA_STATUS)).u32() & IPS_ASSURED) != 0) return;
     if (life - Reader(entry.bytes(CTA_TIMEOUT)).u32() <= kAnswerIsAwaited) return;

@@ -34,7 +34,7 @@ void write_at(const Fd& file, off_t place, const T& value) {
 
 Tracking::Tracking(EventLoop& loop, Kernel& kernel, const std::string& path)
     : programs_(kernel.programs),
-      forwarding_(kernel.forwarding),
+      bindings_(kernel.exits.bindings()),
       pool_(kernel.pool),
       file_(check(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), "cannot write " + path)),
       saved_(read_at<Header>(file_, 0)),
@@ -115,17 +115,17 @@ Time Tracking::poll(Time now, const Router& router) {
     const auto [address, seen] = *in_doubt_.begin();
     in_doubt_.erase(in_doubt_.begin());
     const bool leased = date_lease(now, router, address);
-    if (!leased && programs_.lease_ends()[pool_.index(address)] != 0) overdue_.watch(now, address);
+    if (!leased && programs_.lease_ends()[pool_.index(address)] != 0) overdue_.try_emplace(address, now);
     if (!leased && seen) set_end(address, now + lease_);  // its lease may be beyond a split
     if (const auto holder = leased || seen ? router.holder(address) : std::nullopt) review(address, *holder);
-    if (leased && !changing_hands_.contains(address)) overdue_.forget(address);
+    if (leased && !changing_hands_.contains(address)) overdue_.erase(address);
   }
   publish(programs_.tables().holders_reviewed, second_of(now));
   if (std::exchange(saved_.kept_until, second_of(now)) != second_of(now)) {
     write_at(file_, 0, saved_);
     if (ready_) find_lapses(now, router);
-    overdue_.poll(now);
   }
+  if (!worker_.busy() && bindings_.sweep_is_due()) sweep_bindings();
   if (ready_ && now >= next_mending_ && !worker_.busy()) look_through_table();
   if (now >= not_before_ && !worker_.busy()) sweep(now);
   if (now >= next_measure_) {
@@ -143,6 +143,17 @@ void Tracking::note_far_hosts(bool v4, const FarHosts::Saved& hosts) {
   if (std::exchange(saved_.far_hosts.at(v4 ? 1 : 0), hosts) != hosts) write_at(file_, 0, saved_);
 }
 
+void Tracking::sweep_bindings() {
+  worker_.start([this] { bindings_.sweep(std::bind_front(read_tracked_flows, pool_)); },
+                [](const std::string& error) {
+                  report_fault(
+                      "flows",
+                      error.empty()
+                          ? ""
+                          : "cannot list the open connections (is nf_conntrack_netlink missing?): " + error);
+                });
+}
+
 // Three times in the life of an entry that the kernel takes for closed.
 void Tracking::look_through_table() {
   const auto pause = std::make_shared<Duration>(kRetryInterval);
@@ -150,8 +161,8 @@ void Tracking::look_through_table() {
     const std::string life = "netfilter/nf_conntrack_tcp_timeout_time_wait";
     if (!Sysctls::exists(life)) return;
     *pause = std::max(Seconds(std::stoll(Sysctls().read(life)) / 3), Seconds(1));
-    keep_half_closed(pool_, std::bind_front(&KernelFlows::is_half_closed, &forwarding_));
     forget_old_questions();
+    keep_half_closed(pool_, bindings_);
   };
   worker_.start(mend, [this, pause](const std::string& error) {
     next_mending_ = os::now() + *pause;
@@ -213,11 +224,9 @@ void Tracking::find_lapses(Time now, const Router& router) {
     --left;
     const Ipv4 address = pool_.at(index);
     if (date_lease(now, router, address)) continue;
-    const auto in_use = [&](const Flow& flow) { return flow.idle < quiet_; };
-    if (now < unsettled_until_ ||
-        std::ranges::any_of(forwarding_.flows(FlowSide::let_out, address), in_use)) {
+    if (now < unsettled_until_ || bindings_.idle(address).value_or(quiet_) < quiet_) {
       put_off_sweep(now, address);
-      overdue_.watch(now, address);
+      overdue_.try_emplace(address, now);
     } else {
       publish(ends[index], 0);
       pass_on(address, {});
@@ -230,21 +239,30 @@ void Tracking::sweep(Time now) {
   if (nearly_full_ && now >= next_culling_) unwanted.share = share_;
   const bool routine = !changing_hands_.empty() && now >= next_routine_;
   if (!std::exchange(awaited_, false) && !routine && !unwanted.share && lost_addresses_.empty()) return;
-  for (const auto& [address, holder] : changing_hands_)
-    unwanted.phones[address] =
-        holder.tag != 0 ? overdue_.flows_of_new_holder(address, holder.phone) : std::vector<uint32_t>();
-  worker_.start([this, unwanted] { forget_connections(pool_, unwanted); },
-                [this, unwanted, began = now](const std::string& error) {
-                  if (!error.empty()) {
-                    not_before_ = os::now() + kRetryInterval;
-                    return log("cannot end the connections of an address that is lost: {}", error);
-                  }
-                  // Those that nobody awaits take only a part of a processor.
-                  const Duration took = std::max<Duration>(os::now() - began, 50ms);
-                  next_culling_ = began + 5 * took;
-                  next_routine_ = began + 50 * took;
-                  on_swept(unwanted);
-                });
+  std::map<Ipv4, std::pair<Mac, Time>> taken_up;  // by whom, and when the last lease ran out
+  for (const auto& [address, holder] : changing_hands_) {
+    unwanted.phones[address] = {};
+    if (const auto lapse = overdue_.find(address); holder.tag != 0 && lapse != overdue_.end())
+      taken_up[address] = {holder.phone, lapse->second};
+  }
+  const auto forget = [this, unwanted, taken_up]() mutable {
+    const std::vector<Bindings::Entry> flows =
+        bindings_.of([&](Ipv4 owner) { return taken_up.contains(owner); });
+    for (const auto& [address, by] : taken_up)
+      unwanted.phones[address] = flows_of_new_holder(flows, address, by.first, by.second, os::now());
+    forget_connections(pool_, bindings_, unwanted);
+  };
+  worker_.start(forget, [this, unwanted, began = now](const std::string& error) {
+    if (!error.empty()) {
+      not_before_ = os::now() + kRetryInterval;
+      return log("cannot end the connections of an address that is lost: {}", error);
+    }
+    // Those that nobody awaits take only a part of a processor.
+    const Duration took = std::max<Duration>(os::now() - began, 50ms);
+    next_culling_ = began + 5 * took;
+    next_routine_ = began + 50 * took;
+    on_swept(unwanted);
+  });
 }
 
 void Tracking::on_swept(const Unwanted& swept) {
@@ -255,7 +273,7 @@ void Tracking::on_swept(const Unwanted& swept) {
   }
   write_at(file_, 0, saved_);
   for (const auto& [address, spared] : swept.phones) {
-    overdue_.forget(address);
+    overdue_.erase(address);
     write_at(file_, place_of(address), changing_hands_.extract(address).mapped());
     programs_.set_withheld(pool_.index(address), false);
   }

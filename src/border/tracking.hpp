@@ -62,10 +62,11 @@ class Tracking {
   void sweep(Time now);
   void on_swept(const Unwanted& swept);
   void look_through_table();
+  void sweep_bindings();
   void measure_table();
 
   Programs& programs_;
-  KernelFlows& forwarding_;
+  Bindings& bindings_;
   const Pool pool_;
   const Fd file_;
   Header saved_;
@@ -77,7 +78,7 @@ class Tracking {
   std::map<Ipv4, bool> in_doubt_;          // and whether a phone has been seen with it; the pool bounds it
   std::map<Ipv4, Holder> changing_hands_;  // to these, or to nobody; bpf::kWithheld at most
   bool awaited_ = false;                   // by one of those
-  Overdue overdue_{forwarding_};
+  std::map<Ipv4, Time> overdue_;           // since when their leases have been over; the pool bounds it
   bool split_ = false;
   Time not_before_;
   Time next_routine_;     // sweep

@@ -6,7 +6,7 @@
 #include "base/bytes.hpp"
 #include "base/time.hpp"
 #include "core/event.hpp"
-#include "core/flow.hpp"
+#include "core/exit_tables.hpp"
 #include "core/outside_time.hpp"
 #include "core/preserved.hpp"
 #include "core/table_file.hpp"
@@ -24,13 +24,6 @@ struct Traffic {
   uint32_t waited = 0;    // the sum of each queued byte's wait, in hundredths of a second
   uint32_t share = 0;     // what one phone that always wanted more would have had
   uint32_t received = 0;  // from that neighbour
-};
-
-// What has come from a border's provider for phones.
-struct ProviderTraffic {
-  uint64_t bytes = 0;
-  uint32_t phones = 0;                 // roughly how many got long packets
-  std::optional<Duration> least_wait;  // of a handshake, beyond the usual for its server
 };
 
 // A phone that was delivered to here has turned up at another router.
@@ -97,28 +90,6 @@ class Forwarding {
   // until this.
   virtual void take_over() {}
 
-  // Phones' flows, which pass from one daemon to the next. IPv6 flows go under the phone's IPv4 address, and
-  // a router's own under its outbound address.
-  virtual void choose_exits(const ExitChoice& /*choice*/) {}
-  virtual void spread_exits(const ExitLots& /*lots*/) {}
-  virtual uint32_t connections_opened() { return 0; }  // by hosted phones, to the internet; it wraps
-  virtual ProviderTraffic take_provider_traffic() { return {}; }                 // since the last call
-  virtual std::vector<Ipv4> phones_with_flows(FlowSide /*side*/) { return {}; }  // or whose flows have lapsed
-  // It also clears those that lapsed long ago, so it must be called for each set at least once in two hours.
-  virtual std::vector<Flow> flows(FlowSide /*side*/, Ipv4 /*address*/) { return {}; }
-  // In place of its exit, a flow that any border has let out shows which phones sent it, if that is known.
-  virtual bool is_anothers(const Flow& /*let_out*/, Mac /*phone*/) const { return false; }
-  // Adds or replaces those flows of a hosted phone. Unless `complete`, it may have others. The kernel also
-  // suspects that once the phone has asked for its gateway, until it is next told so.
-  virtual void bind_flows(Ipv4 /*address*/, std::span<const Flow> /*flows*/, bool /*complete*/) {}
-  // Whether it does. Unlike the frame, that can be neither lost nor read late.
-  virtual bool has_greeted(Ipv4 /*address*/) { return false; }
-  virtual void forget_flows(FlowSide /*side*/, Ipv4 /*address*/) {}
-  // What this border's NAT knows of it, if that can be found out.
-  virtual std::optional<NatState> tracking(const TcpConnection& /*connection*/) { return std::nullopt; }
-  // Makes a hosted phone send a segment of it.
-  virtual void prod(Ipv4 /*phone*/, const Flow& /*connection*/) {}
-
   // The packet that is being read has a right MAC, if any is needed. Unless `fresh`, it may be a replay.
   virtual void on_authentic(const NextHop& /*from*/, bool /*fresh*/) {}
   // Its link is down, perhaps because it has another MAC address now.
@@ -148,6 +119,7 @@ class Host {
   virtual ~Host() = default;
 
   virtual Forwarding& forwarding() = 0;
+  virtual ExitTables& exit_tables() = 0;
 
   // One UDP datagram from and to port 6696. `to` is a neighbour's link-local address, or ff02::1:6.
   virtual void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) = 0;
@@ -167,9 +139,6 @@ class Host {
   virtual void expect_replay(Ipv4 /*address*/) {}
   // When the phone at that address last sent a packet here, if that is known.
   virtual std::optional<Time> last_heard(Ipv4 /*address*/) { return std::nullopt; }
-  // Forwards an UnsurePacket as if its phone had just sent it.
-  virtual void send_again(Bytes /*packet*/) {}
-  virtual UnsureBacklog unsure_backlog() { return {}; }
 
   // Appends to the store's one file, or atomically replaces it, and syncs. The shell answers with
   // Router::on_saved, and is asked for no other write before then.

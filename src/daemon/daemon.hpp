@@ -11,7 +11,6 @@
 #include "linux/access_socket.hpp"
 #include "linux/copy_file.hpp"
 #include "linux/garden.hpp"
-#include "linux/guesses.hpp"
 #include "linux/io/state_files.hpp"
 #include "linux/kernel/alerts.hpp"
 #include "linux/mesh_socket.hpp"
@@ -31,6 +30,7 @@ class Daemon final : Host, os::Interfaces::Listener {
 
  private:
   Forwarding& forwarding() override { return kernel_.forwarding; }
+  ExitTables& exit_tables() override { return kernel_.exits; }
   void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) override;
   void send_access(Bytes frame) override;
   void deauthenticate(Mac phone) override;
@@ -44,8 +44,6 @@ class Daemon final : Host, os::Interfaces::Listener {
   }
   void expect_replay(Ipv4 address) override { replayer_.expect(address); }
   std::optional<Time> last_heard(Ipv4 address) override { return replayer_.last_heard(address); }
-  void send_again(Bytes packet) override { guesses_.send_again(packet); }
-  UnsureBacklog unsure_backlog() override { return guesses_.backlog(); }
   void save(Bytes bytes, bool replace) override { store_.save(bytes, replace); }
   TableFile* table_file() override { return &table_file_; }
   std::optional<OutsideTime> outside_time() const override { return read_outside_time(); }
@@ -101,7 +99,6 @@ class Daemon final : Host, os::Interfaces::Listener {
   os::Interfaces interfaces_;
   os::MeshSocket mesh_;
   os::Alerts alerts_;
-  os::Guesses guesses_;
   std::optional<os::AccessSocket> access_;
   os::Replayer replayer_{kernel_};
   std::optional<os::Uplink> uplink_;

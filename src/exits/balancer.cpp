@@ -38,7 +38,7 @@ void Balancer::poll() {
   const Time now = context_.now;
   if (now < look_at_) return;
   look_at_ = now + kLookEvery;
-  const uint32_t opened = context_.host.forwarding().connections_opened();
+  const uint32_t opened = context_.host.exit_tables().connections_opened();
   if (std::exchange(opened_, opened) != opened) active_until_ = now + kActiveFor;
   if (now < active_until_ && rounds_.try_spend(now)) send_scouts();
   if (std::erase_if(reports_, [&](const auto& each) { return each.second.heard < now - kReportLife; }) > 0)
@@ -98,7 +98,7 @@ void Balancer::take(ExitId exit, mesh::Room room) {
   publish();
 }
 
-ExitLots::Family Balancer::lots(bool v4) const {
+Balancer::Lots Balancer::lots(bool v4) const {
   const std::vector<Way> near = ways(v4);
   if (!crowded(near)) return {};
   const double at_best = reports_.at(near.front().exit).kbps;
@@ -111,7 +111,7 @@ ExitLots::Family Balancer::lots(bool v4) const {
     const double gain = std::min(report->second.kbps / at_best, kMostGain);
     total += weights[way.exit] = std::pow(gain, kKeenness) / (way.metric + kLeastDistance);
   }
-  ExitLots::Family drawn;
+  Lots drawn;
   size_t next = 0;
   double sum = 0;
   for (const auto& [exit, weight] : weights) {
@@ -122,8 +122,14 @@ ExitLots::Family Balancer::lots(bool v4) const {
 }
 
 void Balancer::publish() {
-  const ExitLots wanted{{lots(false), lots(true)}};
-  if (std::exchange(published_, wanted) != wanted) context_.host.forwarding().spread_exits(wanted);
+  const std::array wanted{lots(false), lots(true)};
+  if (std::exchange(published_, wanted) != wanted) on_change();
+}
+
+std::optional<ExitId> Balancer::draw(Ipv4 phone, bool v4) const {
+  const Lots& lots = published_.at(v4 ? 1 : 0);
+  const std::optional<ExitId> drawn = lots.at((phone.value * 0x9e3779b97f4a7c15 >> 32) * lots.size() >> 32);
+  return drawn && borders_.serves(*drawn, v4) ? drawn : std::nullopt;
 }
 
 }  // namespace tidemesh::exits

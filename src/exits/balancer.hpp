@@ -18,8 +18,15 @@ class Balancer {
   void on_message(RouterId from, const mesh::Scout& scout);
   // Needs no wake-up of its own, since the echoes of a busy link wake both its ends.
   void poll();
+  // Where that phone's new connections go, if not to the best border. All draw the same, so that many get it
+  // no more shares than one.
+  std::optional<ExitId> draw(Ipv4 phone, bool v4) const;
+
+  std::function<void()> on_change = [] {};
 
  private:
+  using Lots = std::array<std::optional<ExitId>, 32>;
+
   struct Way {
     ExitId exit = 0;
     Anchor anchor = kSelf;
@@ -36,7 +43,7 @@ class Balancer {
   bool crowded(const std::vector<Way>& ways) const;
   void send_scouts();
   void take(ExitId exit, mesh::Room room);
-  ExitLots::Family lots(bool v4) const;
+  Lots lots(bool v4) const;
   void publish();
 
   Context& context_;
@@ -45,7 +52,7 @@ class Balancer {
   ProviderMeter provider_;
   std::map<ExitId, Report> reports_;  // of listed borders
   TokenBucket rounds_;
-  ExitLots published_;
+  std::array<Lots, 2> published_;  // IPv6, then IPv4
   uint32_t opened_ = 0;
   Time active_until_ = Time::min();
   Time look_at_;

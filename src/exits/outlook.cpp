@@ -2,164 +2,40 @@
 
 #include <utility>
 
-#include "base/private_ranges.hpp"
-#include "exits/waits.hpp"
-
 namespace tidemesh::exits {
 namespace {
 
-// By then a merge has brought every phone's location.
-constexpr Duration kMergeTime = 10s;
-constexpr Duration kRestartTime = 3s;
-// The routes of one merge come this close together. Phones must have a way out within two seconds.
-constexpr Duration kSettleTime = 1s;
-// A phone repeats its SYN after a second, and idle times are known only to a second.
-constexpr Duration kSynRepeated = 2s;
-// By then every connection that a border has lost has been prodded, and refused.
-constexpr Duration kTimeToRefuse = 40s;
-
-std::optional<Prefix> peer_of(const Flow& flow) {
-  return flow.ends ? std::optional(Prefix::of(flow.ends->peer, 32)) : std::nullopt;
-}
+constexpr Duration kProbeEvery = 100ms;
+constexpr Duration kRestAfterAnswer = 200ms;
+constexpr unsigned kMostUnanswered = 5;
+// A kernel cannot tell that its provider has died, so its word counts only for so long.
+constexpr Duration kLongestWithoutDaemon = 30s;
 
 }  // namespace
 
-void Outlook::note_ways_out() {
-  const std::optional<ExitId> best = borders_.best(true);
-  if (best) last_best_ = best;
-  best_since_ = best ? std::min(best_since_, context_.now) : kNever;
-  routed_since_ = borders_.has_default_route() ? std::min(routed_since_, context_.now) : kNever;
-  stranded_ = !best && routed_since_ == kNever && !context_.restarting && binds(true);
+Outlook::Outlook(Context& context, mesh::Borders& borders)
+    : context_(context), borders_(borders), tables_(context.host.exit_tables()) {
+  borders.watch([this] { on_borders_changed(); });
 }
 
-bool Outlook::update() {
-  const Time now = context_.now;
-  // The kernel does not say when it adds a flow, and with no way out each must begin its wait.
-  bool changed = stranded_;
-  note_ways_out();
-  network_exits_ = mesh::network_exits(borders_);
-  for (const mesh::Borders::Entry& entry : borders_.all()) {
-    if (!entry.anchor) continue;
-    if (!known_.contains(entry.exit)) reaches_.clear();
-    Known& known = known_[entry.exit];
-    if (std::exchange(known.lost, kNever) != kNever) {
-      merged_until_ = now + kMergeTime;
-      reaches_.clear();
-    }
-    changed = std::exchange(known.networks, entry.networks) != entry.networks || changed;
-    const std::optional<RouterId> last = std::exchange(known.run, entry.run);
-    const uint16_t epoch = last == entry.run ? known.epoch : 0;
-    known.epoch = std::max(epoch, entry.upstream.epoch);
-    if (last && (known.epoch > epoch || !entry.run.continues(*last))) {
-      known.forgot = now;
-      changed = true;
-    }
-  }
-  reaches_.insert(reach());
-  for (auto& [exit, known] : known_) {
-    const bool word = translates(exit);
-    changed = std::exchange(known.translates, word) != word || changed;
-  }
-  for (auto& [exit, known] : known_) {
-    const mesh::Borders::Entry* entry = borders_.find(exit);
-    if (entry == nullptr || !entry->anchor) known.lost = std::min(known.lost, now);
-    const std::array serves{keeps(exit, false), keeps(exit, true)};
-    changed = std::exchange(known.serves, serves) != serves || changed;
-    const std::array trusted{trusts(exit, false), trusts(exit, true)};
-    changed = std::exchange(known.trusted, trusted) != trusted || changed;
-    const std::array welcome{welcomes(exit, false), welcomes(exit, true)};
-    changed = std::exchange(known.welcome, welcome) != welcome || changed;
-  }
-  const Time oldest = known_.size() > 2 * mesh::kMaxBorders ? now : now - mesh::Standings::kKeptOutOfReach;
-  std::erase_if(known_, [&](const auto& each) { return each.second.lost <= oldest; });
-  const auto lost = [](const auto& each) { return each.second.translates && !each.second.serves[1]; };
-  const size_t hearsay =
-      std::ranges::count_if(borders_.absent(), [&](ExitId exit) { return !known_.contains(exit); });
-  const bool wraps =
-      known_.size() + hearsay > 1 || now <= unnamed_until_ || std::ranges::any_of(known_, lost);
-  return std::exchange(wraps_, wraps) != wraps || changed || stranded_;
-}
-
-ExitChoice Outlook::choice() const {
-  // In a split nearly every guess is wrong, and they would fill the few links that are left.
-  ExitChoice choice{{borders_.best(false), borders_.best(true)}, wraps_, divided()};
-  choice.translates = context_.settings.translates;
-  const auto last = last_best_ ? known_.find(*last_best_) : known_.end();
-  const bool last_is_lost = last != known_.end() && last->second.lost != kNever;
-  if (choice.best[1] || (last_best_ ? known_.size() : borders_.absent().size()) < 2) return choice;
-  if (last_is_lost && context_.now < last->second.lost + kRestartTime) {
-    // A restart can hide every border while kernels still forward.
-    choice.best[1] = last_best_;
-  } else if (routed_since_ > context_.now - kSettleTime) {
-    // At a merge the default route swings from border to border. One that lasts with none in reach leads
-    // through a stock Babel router.
-    choice.last = last_best_ ? last_best_ : borders_.absent().front();
-  }
-  return choice;
-}
-
-std::optional<ExitId> Outlook::best_for(const Flow& flow) const {
-  const std::optional<Prefix> peer = peer_of(flow);
-  const std::optional<ExitId> exit = peer ? mesh::exit_toward(network_exits_, *peer) : std::nullopt;
-  return exit ? exit : borders_.best(flow.v4());
-}
-
-bool Outlook::ends_behind_its_exit(const Flow& flow) const {
-  const mesh::Borders::Entry* exit = flow.exit ? borders_.find(*flow.exit) : nullptr;
-  const std::optional<Prefix> peer = peer_of(flow);
-  return exit != nullptr && exit->anchor && peer &&
-         std::ranges::any_of(exit->networks, [&](const Prefix& each) { return each.contains(*peer); });
-}
-
-bool Outlook::ends_behind_others(const Flow& flow) const {
-  const std::optional<Prefix> peer = peer_of(flow);
-  return peer && mesh::exit_toward(network_exits_, *peer) && is_private(*peer) && !ends_behind_its_exit(flow);
-}
-
-bool Outlook::hear_of(std::optional<ExitId> exit) {
-  if (!exit) {
-    unnamed_until_ = context_.now + Waits::kPatience;
-    return !wraps_;
-  }
-  return known_.try_emplace(*exit, Known{.translates = translates(*exit), .lost = context_.now}).second;
-}
-
-// With no word of the border's own, its flows wait, since a move could not be undone.
-bool Outlook::translates(ExitId exit) const {
-  const auto told = borders_.remembered().find(exit);
-  if (told != borders_.remembered().end()) return told->second.translates;
-  const auto known = known_.find(exit);
-  return known == known_.end() || known->second.translates;
-}
-
-bool Outlook::binds(bool v4) const {
-  if (known_.empty() && borders_.remembered().empty()) return v4 && context_.settings.translates;
-  const auto translates = [](const auto& each) { return each.second.translates; };
-  return v4 &&
-         (std::ranges::any_of(known_, translates) || std::ranges::any_of(borders_.remembered(), translates));
-}
-
-bool Outlook::binds(bool v4, ExitId exit) const {
-  // Its address would change as well if the exit that it moved to translated it.
-  return v4 && (translates(exit) || translates(borders_.best(v4).value_or(exit)));
-}
-
-bool Outlook::works(std::optional<ExitId> exit, bool v4) const {
-  return exit && borders_.serves(*exit, v4) && borders_.find(*exit)->upstream.of(v4) == Upstream::working;
-}
-
-bool Outlook::keeps(ExitId exit, bool v4) const {
-  return binds(v4, exit) ? borders_.serves(exit, v4) : trusts(exit, v4);
-}
-
-bool Outlook::trusts(ExitId exit, bool v4) const {
-  const auto state = [&](ExitId border) { return borders_.find(border)->upstream.of(v4); };
-  return borders_.serves(exit, v4) && state(exit) >= state(borders_.best(v4).value_or(exit));
+bool Outlook::live(ExitId exit, bool v4) {
+  const auto found = known_.find(exit);
+  if (found == known_.end()) return false;
+  Known& known = found->second;
+  if (borders_.serves(exit, v4)) return known.fitness.at(v4 ? 1 : 0) != Fitness::none;
+  // One that says that it is down in both families may only be starting.
+  const Upstreams& said = borders_.find(exit)->upstream;
+  const bool has_said_so =
+      said.silent(v4) || (said.of(v4) == Upstream::down && said.best() != Upstream::down);
+  if (has_said_so || known.silent || known.stopped <= context_.now - kLongestWithoutDaemon) return false;
+  if (known.probing.due() == kNever) probe_after(exit, 0s);
+  return true;
 }
 
 bool Outlook::welcomes(ExitId exit, bool v4) const {
-  const auto rank = [&](ExitId border) { return borders_.find(border)->rank(v4); };
-  return borders_.serves(exit, v4) && rank(exit) >= rank(borders_.best(v4).value_or(exit));
+  const auto found = known_.find(exit);
+  return found != known_.end() && borders_.serves(exit, v4) &&
+         found->second.fitness.at(v4 ? 1 : 0) == Fitness::new_flows;
 }
 
 Time Outlook::forgot_at(ExitId exit) const {
@@ -167,46 +43,86 @@ Time Outlook::forgot_at(ExitId exit) const {
   return found != known_.end() ? found->second.forgot : Time::min();
 }
 
-bool Outlook::has_lately_forgotten(ExitId exit) const {
-  return translates(exit) && forgot_at(exit) > context_.now - kTimeToRefuse;
-}
-
-bool Outlook::divided() const { return binds(true) && (context_.now < merged_until_ || lacks_border()); }
-
-bool Outlook::long_divided() const {
-  return context_.now >= merged_until_ && std::ranges::none_of(borders_.all(), [&](const auto& border) {
-           return !border.anchor && border.lost > context_.now - Waits::kPatience;
-         });
-}
-
-bool Outlook::lacks_border() const {
-  const auto known_only_by_its_flows = [&](const auto& each) {
-    return each.second.lost != kNever && context_.may_be_border(each.first) &&
-           !borders_.remembered().contains(each.first);
-  };
-  return !borders_.absent().empty() || std::ranges::any_of(known_, known_only_by_its_flows);
-}
-
-uint16_t Outlook::reach() const {
-  uint32_t digest = 0;
-  for (const mesh::Borders::Entry& entry : borders_.all()) {
-    if (entry.anchor) digest = (digest + entry.exit + 1) * 0x9e3779b1;
+// A late daemon makes up the probes that it owes, and judges none before it has had time for an answer. The
+// answers to a restarting daemon's would go to the last one's tables.
+void Outlook::probe(ExitId exit, Time due) {
+  poll();
+  Known& known = known_.at(exit);
+  if (known.probing.due() != kNever) return;
+  if (known.unanswered == kMostUnanswered || known.stopped <= context_.now - kLongestWithoutDaemon) {
+    known.silent = true;
+    return tell_watchers();
   }
-  return digest % UINT16_MAX + 1;
+  for (; due <= context_.now && known.unanswered < kMostUnanswered && !context_.restarting;
+       due += kProbeEvery) {
+    ++known.unanswered;
+    tables_.probe(exit, borders_.best(true));
+  }
+  probe_after(exit, kProbeEvery);
 }
 
-bool Outlook::reaches_beyond(uint16_t earlier) const {
-  return earlier != reach() && !(reaches_.contains(earlier) && reaches_.contains(reach()));
+void Outlook::probe_after(ExitId exit, Duration delay) {
+  context_.after(known_.at(exit).probing, delay,
+                 [this, exit, due = context_.now + delay] { probe(exit, due); });
 }
 
-Time Outlook::settles_at() const {
-  return best_since_ != kNever && lacks_border() ? best_since_ + kSettleTime : Time::min();
+void Outlook::poll() {
+  for (const ExitId exit : tables_.take_answers_to_probes()) {
+    const auto found = known_.find(exit);
+    if (found == known_.end() || found->second.stopped == kNever) continue;
+    probe_after(exit, kRestAfterAnswer);
+    found->second.unanswered = 0;
+    if (std::exchange(found->second.silent, false)) tell_watchers();
+  }
 }
 
-bool Outlook::doubts(const Flow& flow, Time arrived) const {
-  if (!flow.opening || !flow.tcp() || flow.overflow() || !flow.exit || !binds(flow.v4())) return false;
-  return !trusts(*flow.exit, flow.v4()) ||
-         (flow.idle > context_.now - arrived + kSynRepeated && lacks_border());
+// A mere doubt moves no translated flow away, and brings none back. Any other loses nothing by leaving.
+Outlook::Fitness Outlook::fitness_of(const mesh::Borders::Entry& entry, bool v4, bool has_flows) const {
+  if (!borders_.serves(entry.exit, v4)) return Fitness::none;
+  const mesh::Borders::Entry& best = *borders_.find(borders_.best(v4).value_or(entry.exit));
+  if (entry.rank(v4) >= best.rank(v4)) return Fitness::new_flows;
+  const bool doubted = entry.upstream.of(v4) < best.upstream.of(v4);
+  return !doubted || (has_flows && translated(v4)) ? Fitness::old_flows : Fitness::none;
+}
+
+void Outlook::on_borders_changed() {
+  const Time now = context_.now;
+  const auto& remembered = borders_.remembered();
+  translated_ = remembered.empty() ||
+                std::ranges::any_of(remembered, [](const auto& each) { return each.second.translates; });
+  std::erase_if(known_, [&](const auto& each) { return borders_.find(each.first) == nullptr; });
+  for (const mesh::Borders::Entry& entry : borders_.all()) {
+    const auto [place, is_new] = known_.try_emplace(entry.exit);
+    Known& known = place->second;
+    const std::array before = known.fitness;
+    for (const bool v4 : {false, true}) {
+      Fitness& fitness = known.fitness.at(v4 ? 1 : 0);
+      fitness = fitness_of(entry, v4, is_new || fitness != Fitness::none);
+    }
+    if (known.fitness != before) changed_at_ = now;
+    if (!borders_.serves(entry.exit, false) && !borders_.serves(entry.exit, true)) {
+      known.stopped = std::min({known.stopped, entry.lost, now});
+    } else {
+      known.stopped = kNever;
+      known.unanswered = 0;
+      known.silent = false;
+      known.probing.cancel();
+    }
+    const RouterId last = std::exchange(known.run, entry.run);
+    const uint16_t epoch = last == entry.run ? known.epoch : 0;
+    known.epoch = std::max(epoch, entry.upstream.epoch);
+    if (!is_new && (known.epoch > epoch || (last != entry.run && !entry.run.continues(last))))
+      known.forgot = now;
+  }
+  const auto unlisted = [&](ExitId exit) { return !known_.contains(exit); };
+  several_ = known_.size() + std::ranges::count_if(borders_.absent(), unlisted) > 1;
+  tables_.set_outlook(
+      {{borders_.best(false).has_value(), borders_.best(true).has_value()}, several_, translated_});
+  tell_watchers();
+}
+
+void Outlook::tell_watchers() {
+  for (const auto& on_change : watchers_) on_change();
 }
 
 }  // namespace tidemesh::exits

@@ -1,92 +1,62 @@
 #pragma once
 
-#include <set>
-
-#include "mesh/network_exits.hpp"
+#include "mesh/borders.hpp"
 
 namespace tidemesh::exits {
 
-// What the borders, and those that have been lost, mean for flows.
+// What has become of each border, as far as flows are concerned.
 class Outlook {
  public:
-  Outlook(const Context& context, const mesh::Borders& borders) : context_(context), borders_(borders) {}
-
-  // For when the borders change, and every few seconds. True if flows must be judged again.
-  bool update();
-  // Of a flow's exit, which counts as lost until it is in reach. One that nobody can name counts for as long
-  // as the flow waits. True if update() is due.
-  bool hear_of(std::optional<ExitId> exit);
+  Outlook(Context& context, mesh::Borders& borders);
 
   const mesh::Borders& borders() const { return borders_; }
-  ExitChoice choice() const;
-  // Where it would leave if it were new.
-  std::optional<ExitId> best_for(const Flow& flow) const;
-  // Its peer is on a network of its exit's own, so it needs no uplink.
-  bool ends_behind_its_exit(const Flow& flow) const;
-  // Its peer is on a private network that only other borders have.
-  bool ends_behind_others(const Flow& flow) const;
-  // False while a flow can have no exit but the one that the default route leads to.
-  bool wraps() const { return wraps_; }
-  // A flow of that family may be reset if it leaves by another exit than its own, or than that one.
-  bool binds(bool v4) const;
-  bool binds(bool v4, ExitId exit) const;
-  bool translates(ExitId exit) const;
-  // Its provider is known to answer in that family.
-  bool works(std::optional<ExitId> exit, bool v4) const;
-  // The exit is fit for the flows that it has. One that it does not bind leaves at the first doubt.
-  bool keeps(ExitId exit, bool v4) const;
-  // And for one that it has not yet answered, which loses nothing by trying another.
-  bool trusts(ExitId exit, bool v4) const;
-  // And for new ones: only distance makes another the best.
+  // Packets may be sent to it. One whose daemon is restarting or paused still is, while its kernel answers
+  // probes. To ask about such a border begins those.
+  bool live(ExitId exit, bool v4);
+  // It is fit for new flows: only distance makes another the best.
   bool welcomes(ExitId exit, bool v4) const;
-  // When the exit was last found to have lost connections, or to have started so that it may have.
+  bool alone() const { return !several_; }
+  // A connection of that family would be reset if it left by another border.
+  bool translated(bool v4) const { return v4 && translated_; }
+  // When a border last began or ceased to be fit for flows.
+  Time changed_at() const { return changed_at_; }
+  // When it was last found to have rebooted, or to have lost a public address.
   Time forgot_at(ExitId exit) const;
-  // Then a connection that it refuses was most likely its own.
-  bool has_lately_forgotten(ExitId exit) const;
-  // A phone may have been in another fragment, unseen: some border may be out of reach, or was until lately.
-  bool divided() const;
-  // And each has been so for longer than its flows are owed a wait.
-  bool long_divided() const;
-  bool lacks_border() const;
-  // A digest of the borders in reach, which is never 0.
-  uint16_t reach() const;
-  // Some border may be in reach that was not in that one.
-  bool reaches_beyond(uint16_t earlier) const;
-  // There is no way out for IPv4, and its flows are translated.
-  bool stranded() const { return stranded_; }
-  // Until then, the first border to come back may be followed by the one that a flow with no exit has used.
-  Time settles_at() const;
-  // Only the flow's SYN was seen, and the phone may have repeated it, or may yet, by an exit that nobody here
-  // will hear of. The phone came to this router at `arrived`.
-  bool doubts(const Flow& flow, Time arrived) const;
+  // Called when any answer above may have changed.
+  void watch(std::function<void()> on_change) { watchers_.push_back(std::move(on_change)); }
+
+  // Needs no wake-up of its own.
+  void poll();
 
  private:
+  // What a border's own word makes it fit for.
+  enum class Fitness : uint8_t { none, old_flows, new_flows };
+
   struct Known {
-    bool translates = false;
-    std::array<bool, 2> serves{};
-    std::array<bool, 2> trusted{};
-    std::array<bool, 2> welcome{};
-    std::vector<Prefix> networks{};
-    Time lost = kNever;
-    std::optional<RouterId> run{};  // the last in reach
-    uint16_t epoch = 0;             // that run's highest
+    std::array<Fitness, 2> fitness{};  // IPv6, then IPv4
+    RouterId run;
+    uint16_t epoch = 0;
     Time forgot = Time::min();
+    Time stopped = kNever;  // since when it has served neither family
+    unsigned unanswered = 0;
+    bool silent = false;  // its kernel is taken to have stopped too
+    Timer probing;
   };
 
-  void note_ways_out();
+  Fitness fitness_of(const mesh::Borders::Entry& entry, bool v4, bool has_flows) const;
+  void on_borders_changed();
+  void probe(ExitId exit, Time due);
+  void probe_after(ExitId exit, Duration delay);
+  void tell_watchers();
 
-  const Context& context_;
+  Context& context_;
   const mesh::Borders& borders_;
-  std::map<ExitId, Known> known_;  // at most twice mesh::kMaxBorders
-  mesh::NetworkExits network_exits_;
-  std::set<uint16_t> reaches_;  // each reach() since a border last came into it, so one for each lost since
-  Time merged_until_ = Time::min();
-  Time unnamed_until_ = Time::min();
-  std::optional<ExitId> last_best_;  // for IPv4
-  Time best_since_ = kNever;         // there has been one without a break
-  Time routed_since_ = kNever;       // so has a default route, at each update()
-  bool stranded_ = false;
-  bool wraps_ = false;
+  ExitTables& tables_;
+  std::map<ExitId, Known> known_;  // as Borders::all()
+  std::vector<std::function<void()>> watchers_;
+  Time changed_at_ = Time::min();
+  bool several_ = false;
+  bool translated_ = true;
 };
 
 }  // namespace tidemesh::exits

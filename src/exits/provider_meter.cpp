@@ -18,7 +18,7 @@ mesh::Room ProviderMeter::room() {
   const Duration span = now - seen_at_;
   if (span < kShortestSpan) return room_;
   seen_at_ = now;
-  const ProviderTraffic traffic = context_.host.forwarding().take_provider_traffic();
+  const ProviderTraffic traffic = context_.host.exit_tables().take_provider_traffic();
   if (span > kLongestSpan) return room_ = {};
   if (traffic.least_wait) queued_until_ = *traffic.least_wait < kLongWait ? now : now + kQueueAssumed;
   const bool full = now < queued_until_ && traffic.phones > 0;

@@ -1,114 +1,165 @@
 #include "exits/waits.hpp"
 
+#include <utility>
+
 namespace tidemesh::exits {
 namespace {
 
-// New datagrams cannot be told from those of an overflow, and must get out within two seconds.
-constexpr Duration kOverflowPatience = 1s;
-// One that has gone unanswered for longer may expect no answer.
-constexpr Duration kYoung = 3s;
-// An exit that is out of reach may only be restarting, and still bring an answer.
-constexpr Duration kTimeToAnswer = 400ms;
+// The promised 30 s, and the time to hear that a border has come back.
+constexpr Duration kPatience = 34s;
+constexpr Duration kTick = 500ms;
+// A phone's hints follow it once the roam's own messages are out of the way.
+constexpr Duration kHandAfter = 3s;
+constexpr Duration kCalmReview = 30s;
+constexpr Duration kKeptForAbsent = 3min;
+// A daemon that has started, or has been stopped, has heard of every border by then.
+constexpr Duration kTimeToHear = 3s;
+// A datagram flow that has been silent for longer may have worked beyond a split.
+constexpr Duration kShortestVisit = 2s;
 
-// From when a flow may take another exit at its next try. It has never been answered, and so may have begun
-// after its exit failed. One that is down may only be restarting.
-Time may_try_another_at(const Flow& flow, const Outlook& outlook) {
-  if (!flow.opening || flow.tcp() || !flow.exit) return kNever;
-  const mesh::Borders::Entry* exit = outlook.borders().find(*flow.exit);
-  if (exit == nullptr || (flow.idle >= kYoung && flow.state != Flow::State::waiting)) return kNever;
-  if (!exit->anchor) {
-    const bool has_choice = outlook.borders().best(flow.v4()) && exit->lost != kNever;
-    return has_choice ? exit->lost + kTimeToAnswer : kNever;
-  }
-  const bool doubted =
-      exit->upstream.of(flow.v4()) == Upstream::doubtful && !outlook.trusts(*flow.exit, flow.v4());
-  return doubted ? Time::min() : kNever;
+bool is_open_connection(const Hint& hint) { return hint.ends && !hint.ends->closed(); }
+
+bool has_lapsed(const Hint& hint) {
+  constexpr Duration kIdleConnection = 2h + 4min;  // RFC 5382, REQ-5
+  const bool lasts = is_open_connection(hint) && (hint.confirmed || hint.waited);
+  return hint.idle > (lasts ? kIdleConnection : kCalmReview);
 }
 
-// No exit is known to work for it, and a phone that is told would go on in IPv4.
-bool is_stranded_in_ipv6(const Flow& flow, const Outlook& outlook) {
-  const auto works = [&](bool v4) { return outlook.works(outlook.borders().best(v4), v4); };
-  return !flow.v4() && !works(false) && works(true);
+// A phone is prodded whenever this changes: at doubling pauses, then at each tick once its patience is over,
+// and then seldom, since its socket may be gone.
+int64_t round_of(Duration waited) {
+  if (waited < 0s) return -1;
+  if (waited < kPatience) return std::bit_width(static_cast<uint64_t>(waited / kTick));
+  return std::min(waited, kPatience + 12 * kTick) / kTick + waited / kCalmReview;
+}
+
+bool is_after(uint32_t number, uint32_t other) { return static_cast<int32_t>(number - other) > 0; }
+
+// Whether the flow has waited on at this router, with no progress since the old one saw it.
+bool continues(const Hint& here, const Hint& old) {
+  if (!here.waited || !old.waited) return false;
+  if (!here.ends || !old.ends) return old.idle - *here.waited < kShortestVisit;
+  return here.ends->acknowledged == old.ends->acknowledged && !is_after(here.ends->sent, old.ends->sent);
 }
 
 }  // namespace
 
-Duration Waits::waited(uint32_t fingerprint, Time now) const {
-  const auto found = since_.find(fingerprint);
-  return found != since_.end() ? std::min(now - found->second, kPatience) : 0s;
+Waits::Waits(Context& context, const table::Table& table, mesh::Mesh& mesh, Outlook& outlook, Lists& lists)
+    : context_(context),
+      table_(table),
+      mesh_(mesh),
+      outlook_(outlook),
+      lists_(lists),
+      tables_(context.host.exit_tables()),
+      reviewed_(context.now),
+      informed_at_(context.now + kTimeToHear) {
+  outlook.watch([this] { review_within(0s); });
+  lists.on_departure = [this] { review_within(kHandAfter); };
+  review_within(kCalmReview);
 }
 
-void Waits::resume(uint32_t fingerprint, Time since) {
-  Time& known = since_.try_emplace(fingerprint, since).first->second;
-  known = std::max(known, since);
+void Waits::on_stalled(Duration stall) {
+  if (stall >= kShortestVisit) informed_at_ = context_.now + kTimeToHear;
 }
 
-void Waits::forget(uint32_t fingerprint) {
-  since_.erase(fingerprint);
-  given_up_.erase(fingerprint);
+void Waits::poll() {
+  if (const uint32_t refusals = tables_.refusals(); std::exchange(refusals_, refusals) != refusals)
+    review_within(0s);
 }
 
-std::vector<TcpEnds> Waits::forget_renewed(std::span<const Flow> flows) {
-  std::vector<TcpEnds> renewed;
-  for (const Flow& flow : flows) {
-    if (flow.state != Flow::State::open || held_.erase(flow.fingerprint) == 0) continue;
-    forget(flow.fingerprint);
-    if (flow.ends) renewed.push_back(*flow.ends);
+void Waits::review_within(Duration delay) {
+  const Time due = std::max(context_.now + delay, reviewed_ + kTick);
+  if (due < reviewing_.due()) reviewing_.set(context_.timers, due, [this] { review(); });
+}
+
+void Waits::review() {
+  const Time now = context_.now;
+  const Duration since_review = now - std::exchange(reviewed_, now);
+  review_within(context_.restarting ? kTick : kCalmReview);
+  if (context_.restarting) return;
+  std::map<Ipv4, Time> absent;
+  std::map<Anchor, std::vector<Hint>> parcels;
+  for (const Hint& hint : tables_.hints()) {
+    if (has_lapsed(hint)) {
+      tables_.forget(hint);
+    } else if (lists_.hosts(hint.owner)) {
+      if (judge(hint, since_review)) review_within(kTick);
+    } else {
+      const Time left = absent[hint.owner] = absent_since_.try_emplace(hint.owner, now).first->second;
+      const bool matters =
+          is_open_connection(hint) ? hint.confirmed || hint.waited : !hint.ends && hint.waited;
+      if (!matters || left < now - kKeptForAbsent || !context_.settings.pool.leasable(hint.owner)) {
+        tables_.forget(hint);
+        continue;
+      }
+      review_within(hint.waited && left > now - kHandAfter ? kTick : kHandAfter);
+      const table::Location location = table_.location(hint.owner);
+      if (location.known() && mesh_.next_hop(location.anchor)) parcels[location.anchor].push_back(hint);
+    }
   }
-  return renewed;
-}
-
-void Waits::restart(Time now) {
-  for (auto& [fingerprint, since] : since_) since = now;
-}
-
-Time Waits::judge(std::span<Flow> flows, const Outlook& outlook, Time now) {
-  std::map<uint32_t, Time> still;
-  Time next = kNever;
-  held_.clear();
-  for (Flow& flow : flows) {
-    if (given_up_.contains(flow.fingerprint)) {
-      flow.state = Flow::State::ended;
-      held_.insert(flow.fingerprint);
-      continue;
-    }
-    if (flow.overflow() && flow.tcp() && flow.exit)
-      flow.half_closed = !outlook.welcomes(*flow.exit, flow.v4());
-    const Time since = now - waited(flow.fingerprint, now);
-    const Time may_leave_at = may_try_another_at(flow, outlook);
-    const bool may_leave = now >= may_leave_at;
-    const bool stray = !flow.exit && (flow.state == Flow::State::open || !outlook.wraps());
-    // A stray may have had a way out, along a trail or at another router, and must not hang for ever.
-    const bool lost = stray ? flow.v4() && !flow.overflow() && outlook.stranded()
-                            : !flow.exit || may_leave || !outlook.keeps(*flow.exit, flow.v4()) ||
-                                  outlook.ends_behind_others(flow);
-    flow.state = Flow::State::open;
-    if (!lost || outlook.ends_behind_its_exit(flow)) continue;
-    const bool shared = flow.overflow() && !flow.tcp();
-    const Time limit = since + (shared ? kOverflowPatience : kPatience);
-    const bool moves =
-        flow.exit && !outlook.binds(flow.v4(), *flow.exit) && !is_stranded_in_ipv6(flow, outlook);
-    if (moves || (shared && now >= limit)) {
-      flow.exit = outlook.best_for(flow);
-      continue;
-    }
-    still[flow.fingerprint] = since;
-    // It stays open, so that the kernel goes on looking for its first answer.
-    if (!may_leave && may_leave_at != kNever) {
-      next = std::min(next, may_leave_at);
-      continue;
-    }
-    if (!stray) flow.opening = may_leave;
-    const Flow::State meanwhile = stray ? Flow::State::open : Flow::State::waiting;
-    flow.state = now < limit ? meanwhile : Flow::State::ended;
-    if (flow.state != Flow::State::open) held_.insert(flow.fingerprint);
-    // The kernel gives a flow that leaves the overflow the same state.
-    if (shared) next = std::min(next, now + kOverflowPatience);
-    if (now < limit) next = std::min(next, limit);
+  absent_since_ = std::move(absent);
+  for (const auto& parcel : parcels) {
+    in_runs(parcel.second, mesh::kMaxPayload / Hints::kLongestHint,
+            [&](std::vector<Hint> some) { mesh_.send_routed(parcel.first, encode(Hints{std::move(some)})); });
   }
-  since_ = std::move(still);
-  std::erase_if(given_up_, [&](uint32_t fingerprint) { return !held_.contains(fingerprint); });
-  return next;
+}
+
+bool Waits::judge(Hint hint, Duration since_review) {
+  if (hint.ends && hint.ends->closed()) return false;
+  const Time now = context_.now;
+  const auto state = [&] {
+    return std::tuple(hint.waited.has_value(), hint.refused.has_value(), hint.ended);
+  };
+  const auto before = state();
+  if (hint.ends && hint.exit) {
+    // The phone's answer to a prod will show whether its border still has it.
+    if (!hint.refused && now - hint.idle < outlook_.forgot_at(*hint.exit)) {
+      hint.refused = hint.waited = hint.waited.value_or(0s);
+    } else if (!outlook_.borders().serves(*hint.exit, hint.flow.v4())) {
+      hint.waited = hint.waited.value_or(0s);
+    } else if (!hint.refused && !hint.ended) {
+      hint.waited.reset();
+    }
+  }
+  if (hint.refused) hint.waited = hint.waited.value_or(0s);
+  const bool refused_at_last =
+      hint.refused && *hint.waited - *hint.refused >= kPatience && now - *hint.refused >= informed_at_;
+  if (!hint.ended && (hint.disowned || refused_at_last)) {
+    hint.ended = true;
+    context_.count("exits.flows_ended");
+  }
+  const bool changed = state() != before;
+  if (changed) tables_.keep(hint);
+  if (!hint.waited || !hint.ends) return hint.waited.has_value();
+  // Until then, a connection can do nothing but wait for an exit that translates it.
+  const bool has_a_use = hint.refused || *hint.waited >= kPatience || !outlook_.translated(hint.flow.v4());
+  if (has_a_use && (changed || round_of(*hint.waited) != round_of(*hint.waited - since_review)))
+    tables_.prod(hint);
+  return true;
+}
+
+// The phone may have moved on, and they then follow it from here.
+void Waits::on_message(RouterId from, const Hints& handed) {
+  HintsTaken taken;
+  for (const Hint& old : handed.hints) {
+    taken.flows.push_back({old.owner, old.flow});
+    if (!context_.settings.pool.leasable(old.owner) || old.flow.tcp() != old.ends.has_value()) continue;
+    std::optional<Hint> here = tables_.hint(old.owner, old.flow);
+    if (here && continues(*here, old)) here->waited = std::max(here->waited, old.waited);
+    if (here && old.ends && old.confirmed && !here->confirmed && here->exit.value_or(*old.exit) == old.exit)
+      std::tie(here->exit, here->confirmed) = std::pair(old.exit, true);
+    tables_.keep(here.value_or(old));
+    const bool calm = !old.waited && old.exit && outlook_.borders().serves(*old.exit, old.flow.v4()) &&
+                      outlook_.forgot_at(*old.exit) <= context_.now - old.idle;
+    if (!calm || !lists_.hosts(old.owner)) review_within(calm ? kHandAfter : 0s);
+  }
+  mesh_.send_routed(from, encode(taken));
+}
+
+void Waits::on_message(RouterId /*from*/, const HintsTaken& taken) {
+  for (const auto& [owner, flow] : taken.flows) {
+    if (!lists_.hosts(owner)) tables_.forget({owner, flow});
+  }
 }
 
 }  // namespace tidemesh::exits

@@ -1,35 +1,41 @@
 #pragma once
 
-#include <set>
-
-#include "exits/outlook.hpp"
+#include "exits/lists.hpp"
 
 namespace tidemesh::exits {
 
-// How long each of one phone's flows has waited for its exit, here and at the routers before.
+// Ends the flows that no border will take, and sees that a phone which only listens finds that out. It works
+// from the kernel's hints, which it passes on when their phone has left. No packet waits for it.
 class Waits {
  public:
-  // A border that is back within 30 s resets nothing, and word of it may take five more.
-  static constexpr Duration kPatience = 35s;
+  using Message = std::variant<Hints, HintsTaken>;
 
-  Duration waited(uint32_t fingerprint, Time now) const;
-  void resume(uint32_t fingerprint, Time since);
-  void forget(uint32_t fingerprint);
-  // Its translation is lost, so there is nothing to wait for.
-  void give_up(uint32_t fingerprint) { given_up_.insert(fingerprint); }
-  // The kernel begins a flow afresh once it has been ended, or at a new SYN. Call this with what it holds.
-  // Gives the connections among those.
-  std::vector<TcpEnds> forget_renewed(std::span<const Flow> flows);
-  void restart(Time now);
-  bool has(uint32_t fingerprint) const { return since_.contains(fingerprint); }
-  bool any() const { return !since_.empty(); }
-  // Gives each of the phone's flows the state that is due, and says when the next will change by itself.
-  Time judge(std::span<Flow> flows, const Outlook& outlook, Time now);
+  Waits(Context& context, const table::Table& table, mesh::Mesh& mesh, Outlook& outlook, Lists& lists);
+
+  // This daemon has not run for so long.
+  void on_stalled(Duration stall);
+  void on_message(RouterId from, const Hints& handed);
+  void on_message(RouterId from, const HintsTaken& taken);
+  // Needs no wake-up of its own.
+  void poll();
 
  private:
-  std::map<uint32_t, Time> since_;  // by fingerprint; only flows of the last judge(), and those resumed since
-  std::set<uint32_t> held_;         // those that it left waiting or ended
-  std::set<uint32_t> given_up_;     // as since_
+  void review_within(Duration delay);
+  void review();
+  // Gives whether it is waiting.
+  bool judge(Hint hint, Duration since_review);
+
+  Context& context_;
+  const table::Table& table_;
+  mesh::Mesh& mesh_;
+  const Outlook& outlook_;
+  const Lists& lists_;
+  ExitTables& tables_;
+  std::map<Ipv4, Time> absent_since_;  // of owners that have hints
+  Time reviewed_;
+  Time informed_at_;  // from then on, the kernel's tours go by what is so
+  uint32_t refusals_ = 0;
+  Timer reviewing_;
 };
 
 }  // namespace tidemesh::exits

@@ -52,9 +52,14 @@ void add_family(NetworkExits& exits, const Borders& borders, bool v4) {
     // The internet may lead to a public network too. A private one's border may only be restarting.
     const bool leads_there = usable(best) || best.upstream.best() == Upstream::down || is_private(network);
     const bool steered = holders.size() < ranked.size() ? leads_there : no_usual_exit;
-    const auto translates = [&](size_t holder) { return ranked[holder]->translates; };
-    const bool may_reset = v4 && holders.size() > 1 && std::ranges::all_of(holders, translates);
-    exits[network] = steered ? NetworkExit{best.exit, may_reset} : NetworkExit{};
+    Stops& stops = exits[network] = {};
+    if (!steered) continue;
+    stops.opens = best.exit;
+    for (const size_t holder : holders) {
+      if (stops.borders.size() == Stops::kMost || (!stops.borders.empty() && !usable(*ranked[holder]))) break;
+      stops.borders.push_back(ranked[holder]->exit);
+      stops.revision += ranked[holder]->exit * 0x9e3779b1 >> 16 | 1;
+    }
   }
 }
 
@@ -64,16 +69,6 @@ NetworkExits network_exits(const Borders& borders) {
   NetworkExits exits;
   for (const bool v4 : {true, false}) add_family(exits, borders, v4);
   return exits;
-}
-
-std::optional<ExitId> exit_toward(const NetworkExits& exits, const Prefix& host) {
-  std::optional<ExitId> found;
-  for (int longest = -1; const auto& [network, way] : exits) {
-    if (!network.contains(host) || network.length <= longest) continue;
-    longest = network.length;
-    found = way.may_reset ? way.exit : std::nullopt;
-  }
-  return found;
 }
 
 }  // namespace tidemesh::mesh

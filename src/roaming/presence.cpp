@@ -130,15 +130,7 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
   // A probe may be answered over both protocols.
   if (how == Sighting::answer && (medium == Medium::ipv6) == station.use.ipv6_only())
     clones_.on_answer(phone);
-  if (how == Sighting::answer) {
-    for (const Ipv4 routed : station.routed) helpers_.exits.on_answered(routed);
-  }
-  if (how == Sighting::arrival) {
-    where.arrived = arrived;
-    for (const Ipv4 routed : station.routed)
-      helpers_.exits.on_arrived(
-          {.address = routed, .phone = phone, .from = exits::Arrival::From::here, .greeted = arrived});
-  }
+  if (how == Sighting::arrival) where.arrived = arrived;
   review(station);
   // The gateway does not answer a loser, which must still learn where to send the renewal that tells it so.
   if (how == Sighting::arrival && medium == Medium::ipv4 && address &&
@@ -155,7 +147,6 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
   if (event == StationEvent::disconnected) {
     if (!where.may_be_here()) return;
     where.state = State::disconnected;
-    for (const Ipv4 routed : station.routed) helpers_.exits.on_disconnected(routed);
     return probe(station, 3 * kAnswerWait);
   }
   if (!was_listed || !where.may_be_here()) station.evictions.on_associated(arrived);
@@ -455,21 +446,11 @@ void Presence::ask(Station& station, Verdict verdict, const Located& located) {
   if (!station.routed.empty()) probe(station, 3 * kAnswerWait);
 }
 
-exits::Arrival Presence::arrival_of(const Station& station, Ipv4 address) const {
-  using From = exits::Arrival::From;
+// One that began to ask here may have been served elsewhere since.
+bool Presence::is_newcomer(const Station& station, Ipv4 address) const {
   const Location before = table_.location(address);
-  // One that began to ask here may have been served elsewhere since.
   const bool seen_elsewhere = before.known() && !before.retired && before.anchor != kSelf;
-  if (station.newcomer && !seen_elsewhere && !station.use.standing(address).unclaimed())
-    return {address, station.phone, From::nowhere};
-  if (!before.known())
-    return {
-        .address = address, .phone = station.phone, .stranger = station.use.standing(address).unclaimed()};
-  if (before.anchor == kSelf && !station.outbid.contains(address))
-    return {address, station.phone, From::here};
-  const Outbid best = best_location(station, address);
-  const bool rival = !names(best.phone, station.phone, address);
-  return {address, station.phone, From::elsewhere, mesh_.id_of(before.anchor), best.version, rival};
+  return station.newcomer && !seen_elsewhere && !station.use.standing(address).unclaimed();
 }
 
 void Presence::announce(Station& station, Ipv4 address) {
@@ -478,7 +459,7 @@ void Presence::announce(Station& station, Ipv4 address) {
   const Location before = table_.location(address);
   const Outbid best = best_location(station, address);
   const bool winner_unheard = before.known() && before.anchor == kSelf && station.outbid.contains(address);
-  const exits::Arrival arrival = arrival_of(station, address);
+  const bool newcomer = is_newcomer(station, address);
   station.outbid.erase(address);
   // A presumption is dated by the last real sighting, so that it does not pass for a roam.
   const Time seen = std::max(station.where.last_seen(), context_.now - context_.settings.lease);
@@ -488,13 +469,14 @@ void Presence::announce(Station& station, Ipv4 address) {
     guests_[address] = &station;
     station.routed.insert(std::ranges::upper_bound(station.routed, address), address);
     station.newcomer = false;
-    helpers_.exits.on_arrived(arrival);
+    helpers_.exits.on_arrived(address, station.phone, newcomer);
     helpers_.routes.deliver(address, station.phone);
     roll_call_.add(address, station);
     station.unleased_since = kNever;
     if (station.use.ipv6_only() && station.on_credit(address)) probes_.once(station, address);
   }
-  const Move move = table_.publish_location(address, best.version, context_.now - seen, tag);
+  const Move move = table_.publish_location(address, best.version, context_.now - seen, tag,
+                                            helpers_.exits.publish(address));
   // The old router knows a winner that has not come here yet.
   if (!winner_unheard) station.came_from = before.known() ? before.anchor : kSelf;
   if (station.came_from != kSelf) helpers_.handover.begin(move, station.came_from, station.phone, seen);

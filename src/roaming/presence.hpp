@@ -1,6 +1,6 @@
 #pragma once
 
-#include "exits/exits.hpp"
+#include "exits/lists.hpp"
 #include "roaming/clones.hpp"
 #include "roaming/datings.hpp"
 #include "roaming/entitlement.hpp"
@@ -18,7 +18,7 @@ class Presence {
   struct Helpers {
     HostRoutes& routes;
     Handover& handover;
-    exits::Exits& exits;
+    exits::Lists& exits;
     access::Server& server;
     Entitlement::OnBarred on_barred;
   };
@@ -85,7 +85,7 @@ class Presence {
   Verdict seek(Station& station, Ipv4 address);
   bool in_reach(const Located& located) const;
   void ask(Station& station, Verdict verdict, const Located& located);
-  exits::Arrival arrival_of(const Station& station, Ipv4 address) const;
+  bool is_newcomer(const Station& station, Ipv4 address) const;
   void announce(Station& station, Ipv4 address);
   void withdraw(Ipv4 address);
   void displace(const Outbid& by);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "admin/admin.hpp"
-#include "exits/balancer.hpp"
+#include "exits/exits.hpp"
 #include "leasing/leasing.hpp"
 #include "leasing/masks.hpp"
 #include "mesh/borders.hpp"
@@ -57,7 +57,6 @@ class Router::Parts final : babel::Speaker::Listener,
   leasing::Leasing leases;
 
   exits::Exits exits;
-  exits::Balancer balancer{context, mesh, borders};
   roaming::HostRoutes routes;
   roaming::Handover handover;
   roaming::Followers followers{context, table, flood, mesh};

@@ -19,18 +19,13 @@ Router::Router(Settings settings, Host& host, const Boot& boot, Time now)
           },
       .hosts = [this](Mac phone, Ipv4 address) { return parts_->presence.hosts(phone, address); },
       .routed = [this](Ipv4 address) { return parts_->table.location(address).known(); },
-      .wraps = [this] { return parts_->exits.wraps(); },
-      .let_out =
-          [this] {
-            const auto [phones, flows] = parts_->exits.carried();
-            return admin::Load{static_cast<uint32_t>(phones), static_cast<uint32_t>(flows)};
-          },
+      .plan_of = [this](Ipv4 address) { return parts_->exits.lists.plan_of(address); },
       .anchor_of =
           [this](Ipv4 address) {
             const table::Location location = parts_->table.location(address);
             return location.known() ? std::optional(location.anchor) : std::nullopt;
           },
-      .guest_at = [this](Ipv4 address) { return parts_->exits.phone_at(address); }};
+      .guest_at = [this](Ipv4 address) { return parts_->exits.lists.phone_at(address); }};
 }
 
 Router::~Router() = default;
@@ -51,10 +46,6 @@ void Router::on_unanswered(Time now, const NextHop& to, bool stopped) {
 
 void Router::on_access_frame(Time now, Time arrived, Bytes frame) {
   parts_->at(now).server.on_frame(arrived, frame);
-}
-
-void Router::on_unsure_packet(Time now, const UnsurePacket& packet) {
-  parts_->at(now).exits.on_unsure(packet);
 }
 
 void Router::on_station(Time now, Time arrived, Mac phone, StationEvent event) {

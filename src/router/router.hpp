@@ -51,7 +51,6 @@ class Router {
   // Every ARP, DHCP and neighbour discovery frame. Of other frames it needs only the first 64 bytes, and
   // only of those whose source has no local host route.
   void on_access_frame(Time now, Time arrived, Bytes frame);
-  void on_unsure_packet(Time now, const UnsurePacket& packet);
   // For a station that is listed, `arrived` is up to a second before it associated, or Time::min() if the
   // list does not say.
   void on_station(Time now, Time arrived, Mac phone, StationEvent event);

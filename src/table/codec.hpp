@@ -16,6 +16,7 @@ struct Run {
     Stamp version = 0;             // in the locations lane
     PhoneTag phone = kFirmHolder;  // likewise
     Claim claim;                   // in the other two
+    ExitList exits;                // of a location
   };
 
   Lane lane = kGrants;

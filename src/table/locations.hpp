@@ -1,6 +1,7 @@
 #pragma once
 
 #include "table/clock.hpp"
+#include "table/exit_list.hpp"
 #include "table/lane.hpp"
 
 namespace tidemesh::table {
@@ -19,6 +20,7 @@ struct Location {
   PhoneTag phone : kPhoneTagBits = kFirmHolder;
   bool retired : 1 = false;  // it stands for no phone, so no packet follows it
   uint32_t learnt = 0;       // seconds since this router started
+  ExitList exits;
 
   bool known() const { return version != 0; }
 };
@@ -30,6 +32,7 @@ struct Move {
   Anchor anchor = kSelf;
   Mark seq = 0;
   PhoneTag phone = kFirmHolder;
+  ExitList exits;
 
   bool is(const Location& location) const { return version == location.version && anchor == location.anchor; }
   auto operator<=>(const Move&) const = default;

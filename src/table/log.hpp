@@ -20,6 +20,7 @@ class Log {
     uint32_t index = 0;            // in the pool
     Stamp version = 0;             // of a location
     PhoneTag phone = kFirmHolder;  // likewise
+    ExitList exits;                // only as it is read from a message, since the table has it
     bool operator==(const Entry&) const = default;
   };
   using Entries = boost::container::small_vector<Entry, 256>;

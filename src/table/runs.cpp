@@ -85,6 +85,24 @@ Log::Entry RunReader::read_sighting() {
   return {.index = index, .version = checked(stamp)};
 }
 
+// Neighbouring phones mostly have the same list. Otherwise a bit comes before each name, and after the last.
+void RunWriter::write_exits(ExitList exits) {
+  const bool changed = std::exchange(forecast_.exits, exits) != exits;
+  bits_.put(changed ? 1 : 0, 1);
+  if (!changed) return;
+  for (size_t place = 0; place < exits.size(); ++place)
+    bits_.put(1 << ExitList::kNameBits | exits[place], 1 + ExitList::kNameBits);
+  if (exits.size() < ExitList::kMost) bits_.put(0, 1);
+}
+
+ExitList RunReader::read_exits() {
+  if (!bits_.bit()) return forecast_.exits;
+  uint64_t names = 0;
+  for (size_t place = 0; place < ExitList::kMost && bits_.bit(); ++place)
+    names |= bits_.take(ExitList::kNameBits) << place * ExitList::kNameBits;
+  return forecast_.exits = ExitList(names);
+}
+
 Stamp RunReader::checked(Stamp stamp) {
   if (!plausible(stamp)) bits_.fail();
   return stamp;
@@ -195,6 +213,7 @@ void RunWriter::write_stretch(const Run& run, std::span<const Run::Record> recor
       write_sighting(record.address, record.version);
       if (tags) bits_.put(record.phone != kFirmHolder ? 1 : 0, 1);
       if (record.phone != kFirmHolder) bits_.put(record.phone, kPhoneTagBits);
+      write_exits(record.exits);
       continue;
     }
     write_claim(record.claim, options.shared);
@@ -249,7 +268,7 @@ void RunReader::read_locations(RunHead& head, Take take) {
     advance(head, 1);
     const Log::Entry sighting = read_sighting();
     const PhoneTag phone = head.tags && bits_.bit() ? bits_.take(kPhoneTagBits) : kFirmHolder;
-    take(head.length, sighting.index, sighting.version, phone);
+    take(head.length, sighting.index, sighting.version, phone, read_exits());
   }
   advance(head, 0);
 }
@@ -284,8 +303,8 @@ bool RunReader::read(Run& run, const Claims* shared) {
   run.records.clear();
   bool whole = true;
   if (run.lane == kLocations) {
-    read_locations(head, [&](Mark seq, uint32_t index, Stamp version, PhoneTag phone) {
-      run.records.push_back({seq, codec_->pool_.at(index), version, phone});
+    read_locations(head, [&](Mark seq, uint32_t index, Stamp version, PhoneTag phone, ExitList exits) {
+      run.records.push_back({seq, codec_->pool_.at(index), version, phone, {}, exits});
     });
   } else {
     whole = read_claims(head, run.records, shared);
@@ -309,7 +328,7 @@ bool RunReader::read(Run& run, const Claims* shared) {
     if (head.log.lane == kLocations) [[likely]] {
       local.read_locations(head, [&](auto... fields) {
         Log::Entry& entry = runs.locations.emplace_back();
-        std::tie(entry.seq, entry.index, entry.version, entry.phone) = std::tie(fields...);
+        std::tie(entry.seq, entry.index, entry.version, entry.phone, entry.exits) = std::tie(fields...);
       });
     } else {
       *this = local;

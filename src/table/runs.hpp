@@ -14,6 +14,7 @@ struct Forecast {
   Era era = 0;                // of the last deadline
   uint32_t true_term = term;  // from the renewal to that deadline
   Claim::Length length = 1h;
+  ExitList exits;
   Lane lane = kGrants;
   uint8_t flags = static_cast<uint8_t>(Claim::State::firm);
 
@@ -54,6 +55,7 @@ class RunWriter {
   void write_name(Anchor origin, Lane lane);
   void write_stretch(const Run& run, std::span<const Run::Record> records, Mark to, Options options);
   void write_kind(uint8_t flags, Claim::Length length);
+  void write_exits(ExitList exits);
   void write_deadline(const Claim& claim);
   void write_sighting(Ipv4 address, Stamp stamp);
 
@@ -114,6 +116,7 @@ class RunReader {
   bool read_claims(RunHead& head, std::vector<Run::Record>& records, const Claims* shared);
   Log::Entry read_sighting();
   Claim read_claim(const Log::Entry& sighting);
+  ExitList read_exits();
   void read_kind();
   Reading read_deadline(Stamp renewed);
   Stamp checked(Stamp stamp);

@@ -63,13 +63,16 @@ Location Table::location(Ipv4 address) const {
           .anchor = static_cast<Anchor>(packed->anchor),
           .phone = static_cast<PhoneTag>(packed->whose / 2),
           .retired = packed->whose % 2 != 0,
-          .learnt = packed->learnt + packed->version / kTicksPerSecond};
+          .learnt = packed->learnt + packed->version / kTicksPerSecond,
+          .exits = ExitList(uint64_t{packed->last_exits} << 32 | packed->first_exits)};
 }
 
 void Table::set_location(Ipv4 address, Location location) {
-  locations_.set(context_.settings.pool.index(address),
-                 {location.version, location.anchor, 2U * location.phone + (location.retired ? 1 : 0),
-                  location.learnt - location.version / kTicksPerSecond});
+  locations_.set(
+      context_.settings.pool.index(address),
+      {location.version, location.anchor, 2U * location.phone + (location.retired ? 1 : 0),
+       location.learnt - location.version / kTicksPerSecond, static_cast<uint32_t>(location.exits.bits()),
+       static_cast<uint32_t>(location.exits.bits() >> 32)});
 }
 
 Seconds Table::age(Location location) const { return Seconds(uptime() - location.learnt); }
@@ -177,12 +180,14 @@ bool Table::needed(Anchor origin, const Log::Entry& entry) const {
           mark({origin, kLocations}) - entry.seq < 16);
 }
 
-// A fresh location is needed whether or not it is in force, so the table is not asked. False unless the run
+// A fresh location is needed whether or not it is in force. False unless the run
 // is all of that kind.
 bool Table::read_fresh(Anchor origin, Run& run) const {
   const Stamp now = clock_.now();
   const bool fresh = log_of({origin, kLocations}).all_back_to(run.from, [&](const Log::Entry& entry) {
-    run.records.push_back({entry.seq, context_.settings.pool.at(entry.index), entry.version});
+    const Ipv4 address = context_.settings.pool.at(entry.index);
+    run.records.push_back(
+        {.seq = entry.seq, .address = address, .version = entry.version, .exits = location(address).exits});
     return is_fresh(entry.version, now);
   });
   if (!fresh) run.records.clear();
@@ -207,8 +212,10 @@ void Table::read(LogId log, Mark from, size_t limit, Run& run) const {
       }
       const Ipv4 address = context_.settings.pool.at(entry.index);
       if (log.lane == kLocations) {
+        // One that has been superseded takes the later list, which lacks no border that is still in use.
         if (needed(log.origin, entry))
-          run.records.push_back({entry.seq, address, entry.version, entry.phone});
+          run.records.push_back(
+              {entry.seq, address, entry.version, entry.phone, {}, location(address).exits});
       } else if (const auto claim = claims_.find(address, log, entry.seq)) {
         run.records.push_back({.seq = entry.seq, .address = address, .claim = *claim});
       }
@@ -311,7 +318,11 @@ void Table::merge(const Move& move) {
                                    id_of_(move.anchor).hardware()));
   }
   if (!beats(move, before)) return observer_.on_outdated(move, before);
-  Location after{.version = move.version, .anchor = move.anchor, .phone = move.phone, .learnt = uptime()};
+  Location after{.version = move.version,
+                 .anchor = move.anchor,
+                 .phone = move.phone,
+                 .learnt = uptime(),
+                 .exits = move.exits};
   after.retired = abandoned(move.address, after);
   set_location(move.address, after);
   observer_.on_moved(move.address, before, after);
@@ -330,7 +341,7 @@ void Table::append(Anchor origin, const Run& run) {
   for (const Run::Record& record : run.records) {
     if (record.seq <= mark(log)) continue;
     if (run.lane == kLocations) {
-      append({record.address, record.version, origin, record.seq, record.phone});
+      append({record.address, record.version, origin, record.seq, record.phone, record.exits});
     } else {
       add(log, record.seq, record.claim);
     }
@@ -383,13 +394,14 @@ void Table::end_disk() {
   if (word_of(kSelf) == Word::reading) say(Word::behind);
 }
 
-Move Table::publish_location(Ipv4 address, Stamp above, Duration age, PhoneTag phone) {
+Move Table::publish_location(Ipv4 address, Stamp above, Duration age, PhoneTag phone,
+                             std::optional<ExitList> exits) {
   const LogId log{kSelf, kLocations};
   // A sleeper may have been seen long ago, but its location must not be retired as it arrives.
   age = std::min<Duration>(age, context_.settings.lease / 2);
   above = std::min(above, clock_.ago(-kMostLead / 2));
   const Stamp version = std::max({clock_.ago(age), above + 1, location(address).version + 1});
-  const Move move{address, version, kSelf, mark(log) + 1, phone};
+  const Move move{address, version, kSelf, mark(log) + 1, phone, exits.value_or(location(address).exits)};
   append(move);
   observer_.on_published(log.lane);
   return move;

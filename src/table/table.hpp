@@ -54,8 +54,9 @@ class Table {
   void say(Word word);
   // All that the disk held has been published.
   void end_disk();
-  // `age` is how long ago the phone was seen.
-  Move publish_location(Ipv4 address, Stamp above, Duration age = {}, PhoneTag phone = kFirmHolder);
+  // `age` is how long ago the phone was seen. Without `exits`, it keeps those of the last location.
+  Move publish_location(Ipv4 address, Stamp above, Duration age = {}, PhoneTag phone = kFirmHolder,
+                        std::optional<ExitList> exits = {});
 
   // The run must not start beyond mark(). Records up to mark() are skipped.
   void append(Anchor origin, const Run& run);
@@ -90,6 +91,8 @@ class Table {
     uint32_t anchor;
     uint32_t whose;   // twice the phone, and one more if it is retired
     uint32_t learnt;  // less `version`, which leaves nearly the same for all
+    uint32_t first_exits;
+    uint32_t last_exits;
   };
 
   void set_location(Ipv4 address, Location location);

@@ -119,16 +119,10 @@ Buffer disputed(uint32_t index) {
 }
 
 void talk_with_borders(Mesh& mesh) {
-  // Router 0 asks the other border about a TCP connection that nobody knows, and is asked in turn.
-  mesh.apply(0, {.kind = Step::Kind::guess, .who = 10, .bytes = {11}});
-  mesh.apply(4, {.kind = Step::Kind::guess, .who = 14, .bytes = {11}});
-  mesh.apply(0, {.kind = Step::Kind::guess, .who = 10, .bytes = {15, 1, 9}});
-  mesh.run(300ms);
-  // It misses a handover, and so is asked for that phone's flows.
-  for (const uint8_t neighbour : {1, 2}) mesh.link(0, neighbour, false);
-  mesh.hear(1, arrive(3, 13));
-  for (const uint8_t neighbour : {1, 2}) mesh.link(0, neighbour, true);
-  mesh.run(1s);
+  // Phones list both borders, and each is asked whether it is still needed. Their hints follow them.
+  for (const uint8_t router : {5, 0}) mesh.hear(router, arrive(4, 14));
+  for (const uint8_t router : {0, 5}) mesh.hear(router, arrive(2, 12));
+  mesh.run(12s);
   // A lost router's trail ends at router 0, which follows its phones.
   for (const uint8_t number : {3, 4}) mesh.hear(2, arrive(number, 10 + number));
   for (const uint8_t leaf : {1, 0}) {
@@ -139,7 +133,7 @@ void talk_with_borders(Mesh& mesh) {
   for (const uint8_t number : {3, 4}) mesh.hear(1, arrive(number, 10 + number));
   for (const uint8_t leaf : {0, 1}) mesh.link(leaf, 2, true);
   mesh.run_until(0, [](const Router& router) { return router.status().routers == kRouters; });
-  // Two phones leave a router that is cut off, so router 0 speaks unasked as a border, and is spoken to.
+  // Two phones leave a router that is cut off, so their lists lack a border.
   for (const uint8_t number : {3, 4}) mesh.hear(6, arrive(number, 10 + number));
   mesh.link(6, 2, false);
   mesh.run_until(0, [](const Router& router) { return router.status().routers < kRouters; });

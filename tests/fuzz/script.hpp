@@ -18,7 +18,6 @@ struct Step {
     idle,          // for `who` tenths of a second
     drain,
     order,  // the operator's: a survey, a trace of the pool's address `who`, and a notice of `bytes`
-    guess,  // an unsure packet from the pool's address `who`
     count,
   };
 

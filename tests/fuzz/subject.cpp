@@ -5,22 +5,11 @@
 
 #include "admin/admin.hpp"
 #include "babel/wire.hpp"
-#include "linux/bpf/flows.hpp"
 #include "records/admissions.hpp"
 #include "support/phone_frames.hpp"
 
 namespace tidemesh::fuzz {
 namespace {
-
-// Its bytes are its fingerprint, its ports, and any border that it is a refusal from.
-UnsurePacket unsure_packet(Ipv4 address, Bytes bytes) {
-  Reader in(bytes);
-  UnsurePacket packet{.address = address, .fingerprint = in.u8(), .bytes = bytes};
-  packet.ends = {{}, in.u8()};
-  if (const uint8_t border = in.u8(); border != 0) packet.guess = border;
-  packet.refusal = packet.guess.has_value();
-  return packet;
-}
 
 constexpr size_t kMaxFrame = 1514;
 constexpr size_t kMaxDatagram = 1452;
@@ -91,9 +80,6 @@ void Subject::apply(const Step& step) {
       break;
     case Step::Kind::order:
       order(step);
-      break;
-    case Step::Kind::guess:
-      router_.on_unsure_packet(now_, unsure_packet(pool_.at(step.who), step.bytes));
       break;
     default:
       return advance(step.who * 100ms);
@@ -170,25 +156,18 @@ void Subject::route_prefix(const Prefix& prefix, const std::optional<NextHop>& /
   assert(parse_prefix(to_string(prefix)) == prefix);
 }
 
-// So that the borders tell each other of calls.
-std::vector<Ipv4> Subject::phones_with_flows(FlowSide side) {
-  return std::vector(side == FlowSide::let_out ? 1 : 0, settings_for(Mode::anchored).pool.at(13));
+// A few phones have the same flows at every router, so that each message about them has some to garble.
+std::vector<Hint> Subject::hints() {
+  std::vector<Hint> all;
+  for (const Ipv4 owner : clients()) {
+    all.push_back({.owner = owner, .flow = {0, 1}, .waited = 1s});
+    all.push_back({.owner = owner, .flow = {0, 3}, .exit = 1, .confirmed = true, .ends = TcpEnds{}});
+  }
+  return all;
 }
 
-// Every phone has the same few, so that each message about flows has some to garble.
-std::vector<Flow> Subject::flows(FlowSide /*side*/, Ipv4 /*address*/) {
-  return {{.fingerprint = 1, .exit = 1},
-          {.fingerprint = 5, .exit = 2, .idle = 30s},
-          {.fingerprint = 9},
-          {.fingerprint = 6, .ends6 = TcpEnds6{}},
-          {.fingerprint = 7, .ends = TcpEnds{}}};
-}
-
-void Subject::bind_flows(Ipv4 /*address*/, std::span<const Flow> flows, bool /*complete*/) {
-  assert(std::ranges::all_of(flows, [](const Flow& flow) {
-    return flow.fingerprint < bpf::kFingerprints && flow.exit.value_or(0) < bpf::kExit && flow.idle >= 0s &&
-           flow.state <= Flow::State::ended;
-  }));
+void Subject::keep(const Hint& hint) {
+  assert(hint.idle >= 0s && hint.waited.value_or(0s) >= 0s && hint.flow.tcp() == hint.ends.has_value());
 }
 
 }  // namespace tidemesh::fuzz

@@ -44,11 +44,11 @@ class Subject : private IdleHost {
   void drop_host(Ipv4 address) override;
   void route_anchor(Anchor anchor, const std::optional<NextHop>& via) override;
   void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) override;
-  std::vector<Ipv4> phones_with_flows(FlowSide side) override;
-  std::vector<Flow> flows(FlowSide side, Ipv4 address) override;
+  std::vector<Hint> hints() override;
+  void keep(const Hint& hint) override;
+  std::vector<Ipv4> clients() override { return {pool_.at(10), pool_.at(13)}; }
+  bool has_client(Ipv4 owner) override { return owner == pool_.at(10) || owner == pool_.at(13); }
   uint32_t connections_opened() override { return 1; }  // so that it sends scouts
-  std::optional<NatState> tracking(const TcpConnection& /*connection*/) override { return NatState::none; }
-  void bind_flows(Ipv4 address, std::span<const Flow> flows, bool complete) override;
 
   const Pool pool_;
   const Ipv6 address_;

@@ -1,13 +1,15 @@
 #pragma once
 
 #include "core/host.hpp"
+#include "support/idle_exits.hpp"
 
 namespace tidemesh {
 
 // Ignores everything. A test overrides what it watches.
-class IdleHost : public Host, public Forwarding {
+class IdleHost : public Host, public Forwarding, public IdleExits {
  public:
   Forwarding& forwarding() override { return *this; }
+  ExitTables& exit_tables() override { return *this; }
   void send_mesh(InterfaceId, const Ipv6&, Bytes, Urgency) override {}
   void send_access(Bytes) override {}
   size_t replay(const Departure&, const NextHop&) override { return 0; }

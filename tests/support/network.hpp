@@ -7,6 +7,7 @@
 #include "babel/speaker.hpp"
 #include "babel/wire.hpp"
 #include "linux/bpf/outlet.hpp"
+#include "support/idle_exits.hpp"
 
 // Routers joined by lossy, delayed links, in virtual time.
 namespace tidemesh::test {
@@ -65,6 +66,7 @@ struct Packet {
 class RecordingHost : public Host, public Forwarding {
  public:
   Forwarding& forwarding() override { return *this; }
+  ExitTables& exit_tables() override { return exits; }
   void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) override {
     outbox.push_back({0, interface, to, Buffer(packet.begin(), packet.end()), urgency});
   }
@@ -88,11 +90,6 @@ class RecordingHost : public Host, public Forwarding {
     prefixes[prefix] = via;
   }
   void forget_prefix(const Prefix& prefix) override { prefixes.erase(prefix); }
-  std::vector<Flow> flows(FlowSide, Ipv4) override { return every_phones_flows; }
-  void bind_flows(Ipv4, std::span<const Flow> flows, bool) override {
-    bound.insert(bound.end(), flows.begin(), flows.end());
-  }
-  bool has_greeted(Ipv4) override { return greeted; }
   std::optional<Time> last_heard(Ipv4) override { return phone_heard; }
   void pace(const NextHop& to, uint32_t ns_per_byte) override {
     outlets[router_at(to.address)].ns_per_byte = ns_per_byte;
@@ -105,9 +102,7 @@ class RecordingHost : public Host, public Forwarding {
   std::vector<Packet> outbox;
   std::map<size_t, uint32_t> received;  // bytes of phones' packets, by the router that sent them
   std::vector<std::string> problems;
-  std::vector<Flow> every_phones_flows;
-  std::vector<Flow> bound;
-  bool greeted = false;
+  IdleExits exits;
   std::optional<Time> phone_heard;
   std::map<Ipv4, Anchor> hosts;
   std::map<Anchor, std::optional<NextHop>> anchors;

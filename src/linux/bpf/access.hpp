@@ -20,16 +20,12 @@ INLINE bool reports_hole_before_replay(__sk_buff* frame, const Packet& packet) {
          only_reports_hole(frame->len - packet.payload, byte_at);
 }
 
-INLINE __u32 await_daemon(__u32 tick) {
-  const __u32 since = tables.unattended_since;
-  return since != 0 ? since : tables.unattended_since = tick;
-}
-
 // A daemon that runs wakes for its Hellos more often than this.
 INLINE bool daemon_is_away() {
   constexpr __u32 kTicks = 600;
   const __u32 tick = current_tick();
-  return tick - await_daemon(tick) > kTicks;
+  if (tables.unattended_since == 0) tables.unattended_since = tick;
+  return tick - tables.unattended_since > kTicks;
 }
 
 // A phone that is delivered here is answered about the gateway, or another phone that has a route. Linux asks
@@ -43,37 +39,6 @@ INLINE bool stand_in_for_arp(__sk_buff* frame) {
       index_of(packet, packet.source) == kOutside ? target == kGateway : sent_by_holder(frame, packet);
   return may_ask && (target == kGateway || host_entry(target) != 0) &&
          answer_arp(frame, arp, tables.gateway_mac);
-}
-
-// `mac` is in the form of Tables::phones. Gives whether it was noted.
-VERIFIED_ONCE bool note_greeting(__u32 owner, __u64 mac, bool has_associated) {
-  if (tables.steering.wraps == 0 || !is_holder(owner - tables.pool, mac)) return false;
-  FlowSet* set = find_or_add(&hosted_flows, owner);
-  if (set == nullptr) return false;
-  has_associated ? set->homecoming.prove_absence() : set->homecoming.hear(flow_clock());
-  return true;
-}
-
-INLINE void listen_for_greeting(__sk_buff* frame) {
-  Arp arp;
-  if (load(frame, ETH_HLEN, arp) && arp.is_request() && swapped(arp.target) == tables.pool + kGateway)
-    note_greeting(swapped(arp.sender), mac_at(frame, ETH_ALEN), false);
-}
-
-// At each association, Linux's access points send a "layer 2 update" in the phone's name (IEEE 802.11F), even
-// if hostapd says nothing. It names no address, so it is kept for the phone's next packet.
-INLINE void listen_for_association(__sk_buff* frame) {
-  if (frame->protocol != swapped<__u16>(ETH_P_802_2)) return;
-  const __u64 mac = mac_at(frame, ETH_ALEN);
-  tables.associations[station_slot(mac)] = mac + await_daemon(current_tick());
-}
-
-INLINE void heed_association(__sk_buff* frame, const Packet& packet) {
-  const __u32 since = tables.unattended_since;
-  if (since == 0) return;
-  const __u64 mac = mac_at(frame, ETH_ALEN);
-  if (tables.associations[station_slot(mac)] == mac + since)
-    note_greeting(swapped(packet.source.words[3]), mac, true);
 }
 
 // The kernel itself asks for a phone when a service is bound to the access interface. It gets only a holder's
@@ -138,18 +103,14 @@ extern "C" SECTION("tc") int access_in(__sk_buff* frame) {
   // WPA's handshake. With many drivers, hostapd reads it from a packet socket behind this filter.
   if (frame->protocol == swapped<__u16>(ETH_P_PAE)) return kPass;
   if (is_banned(mac_at(frame, ETH_ALEN))) return drop(banned);
-  if (frame->protocol == swapped<__u16>(ETH_P_ARP)) {
-    listen_for_greeting(frame);
+  if (frame->protocol == swapped<__u16>(ETH_P_ARP))
     return answers_kernels_arp(frame) ? kPass : leave_to_daemon(frame);
-  }
-  listen_for_association(frame);
   Packet packet;
   if (!packet.read(frame, ETH_HLEN)) return drop(not_ip);
   if (is_control(frame, packet))
     return answers_kernels_solicitation(frame, packet) ? give_to_kernel(frame) : leave_to_daemon(frame);
   if (!to_gateways_mac(frame) || stays_on_link(packet)) return drop(not_for_phones);
   if (!sent_by_holder(frame, packet)) return drop(wrong_source);
-  heed_association(frame, packet);
   const __u32 peer = index_of(packet, packet.destination);
   if (peer == kOutbound) return drop(management);
   if (tables.isolate_phones != 0 && peer != kOutside && peer != kGateway) return drop(isolated);

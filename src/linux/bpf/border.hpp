@@ -91,18 +91,12 @@ INLINE int leave_district(__sk_buff* frame, const Packet& packet) {
   return come_in_latched(frame);
 }
 
-// Of a packet from the pool for a network that lies behind only some borders. Otherwise 0.
-INLINE __u32 exit_of_network(const Packet& packet) {
-  const __u32* exit = find_network(packet);
-  return exit != nullptr && !packet.options && index_of(packet, packet.source) != kOutside ? *exit : 0;
-}
-
 // Whether a phone's packet for one of this router's addresses is for a border's resolver or portal, and so
 // is to be forwarded. Routers often have one address alike, such as 192.168.1.1.
 INLINE bool is_for_a_borders_host(__sk_buff* frame, const Packet& packet) {
   if (index_of(packet, packet.destination) != kOutside) return false;
   if (is_border()) {
-    if (frame->ifindex != tables.access || tables.steering.wraps == 0) return false;
+    if (frame->ifindex != tables.access || tables.steering.has_peers == 0) return false;
     // Its flow may have another exit, and a peer behind this border's NAT.
     if (packet.protocol == IPPROTO_UDP) return !packet.v6 && !suits_router(frame, packet);
     // Its connection may have begun at another border.

@@ -5,7 +5,7 @@
 // Token buckets, one for each sender that is spending just now. One that is full again is free for another.
 namespace tidemesh::bpf {
 
-enum class Budget : __u32 { control, traffic, errors, others_errors, refusals, guesses, kinds };
+enum class Budget : __u32 { control, traffic, errors, others_errors, refusals, receipts, flows, kinds };
 
 constexpr __u32 kBucketRows = 128;  // for each kind
 

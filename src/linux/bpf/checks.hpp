@@ -23,7 +23,4 @@ __attribute__((always_inline)) inline __u32 disguised(__u32 start) {
   return kUnused << 16 | ((start >> 16) + (start & 0xffff) + 0xffff - kUnused) % 0xffff;
 }
 
-// The start of the source MAC address of a TCP segment that the firewall may answer with a reset.
-inline constexpr __u32 kMayReset = 0xfe525354;
-
 }  // namespace tidemesh::bpf

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "linux/bpf/addresses.hpp"
+#include "linux/bpf/hops.hpp"
 
 // Which flow a packet for the internet belongs to.
 namespace tidemesh::bpf {
@@ -17,12 +17,19 @@ struct TcpHeader {
   __u16 urgent;
 };
 
-// The key of the address's FlowSet: a phone's IPv4 address or a router's outbound one, or else 0.
+// Whose flows the address's are: a phone's IPv4 address or a router's outbound one, or else 0.
 INLINE __u32 owner_of(const Packet& packet, const Address& address) {
   const __u32 index = index_of(packet, address);
   if (index == kOutbound) return kOutboundByte << 24 | router_of(address);
   return index != kOutside && index != kGateway ? tables.pool + index : 0;
 }
+
+// A phone that is delivered here, or this router.
+INLINE bool is_hosted(__u32 owner) {
+  return owner == tables.outbound || (host_entry(owner - tables.pool) & kLocal) != 0;
+}
+
+INLINE __u32 own_exit() { return kExit | tables.outbound % kExit; }
 
 // The sender_tag() of the phone that an IPv4 address is delivered to, or 0.
 VERIFIED_ONCE __u32 tag_of_holder(__u32 address) {
@@ -30,12 +37,20 @@ VERIFIED_ONCE __u32 tag_of_holder(__u32 address) {
   return mac != 0 ? sender_tag(swapped(mac) >> 16) : 0;
 }
 
+INLINE __u32 reversed(__u32 ports) { return ports << 16 | ports >> 16; }
+
 // As Packet::ports, with a ping's identifier for both.
 INLINE __u32 ports_or_identifier(__sk_buff* frame, const Packet& packet) {
   if (packet.protocol != (packet.v6 ? IPPROTO_ICMPV6 : IPPROTO_ICMP)) return packet.ports(frame);
   __u16 identifier = 0;
   load(frame, packet.payload + 4, identifier);
   return swapped(identifier) * 0x10001U;
+}
+
+INLINE __u32 tcp_number(__sk_buff* frame, const Packet& packet, __u32 offset) {
+  __u32 number = 0;
+  load(frame, packet.payload + offset, number);
+  return swapped(number);
 }
 
 // It has one question and no answer, unlike a VPN's packet on that port.
@@ -68,43 +83,48 @@ INLINE bool is_syn_ack(__sk_buff* frame, const Packet& packet) {
          load(frame, packet.payload + kTcpFlagsAt, flags) && (flags & (kSyn | kAck)) == (kSyn | kAck);
 }
 
+// The address is given in halves, as it lies in memory. A socket's peers on a border's own network may need
+// another exit than its others, so each is a flow by itself.
+VERIFIED_ONCE __u64 name_flow(__u64 high, __u64 low, bool v6, __u8 protocol, __u32 ports) {
+  Destination key{kDestinationBits, v6};
+  __builtin_memcpy(&key.address.words[0], &high, sizeof high);
+  __builtin_memcpy(&key.address.words[2], &low, sizeof low);
+  const bool by_peer = protocol == IPPROTO_TCP || lookup<Stops>(&network_exits, &key) != nullptr;
+  return fingerprint_of(v6, protocol, by_peer ? peer_of(swapped(high), swapped(low)) : 0, ports);
+}
+
+INLINE __u64 fingerprint_toward(const Packet& packet, const Address& peer, __u32 ports) {
+  __u64 halves[2];
+  __builtin_memcpy(halves, &peer, sizeof halves);
+  return name_flow(halves[0], halves[1], packet.v6, packet.protocol, ports);
+}
+
 // Only a packet's first fragment has ports, so that is noted for the others. One that comes before it is in
 // no flow.
 INLINE FlowOfPacket flow_of(__sk_buff* frame, const Packet& packet, __u32 owner) {
   FirstFragment& first = tables.first_fragments[spread(spread(owner) + packet.fragment) % kFirstFragments];
   if (packet.payload == 0)
-    return first.owner == owner && first.id == packet.fragment ? first.flow
-                                                               : FlowOfPacket{!packet.v6, Role::query};
+    return first.owner == owner && first.id == packet.fragment ? first.flow : FlowOfPacket{0, Role::query};
   const __u32 ports = ports_or_identifier(frame, packet);
-  const FlowOfPacket flow{
-      fingerprint_of(packet.v6, packet.protocol, swapped(packet.destination.words[3]), ports),
-      role_of(frame, packet, ports)};
+  const FlowOfPacket flow{fingerprint_toward(packet, packet.destination, ports),
+                          role_of(frame, packet, ports)};
   if (packet.fragment != 0) first = {owner, packet.fragment, flow};
   return flow;
 }
 
 // Of the flow that a packet from the internet answers.
-INLINE __u32 fingerprint_of_answer(__sk_buff* frame, const Packet& answer) {
-  const __u32 ports = ports_or_identifier(frame, answer);
-  return fingerprint_of(answer.v6, answer.protocol, swapped(answer.source.words[3]),
-                        ports << 16 | ports >> 16);
+INLINE __u64 fingerprint_of_answer(__sk_buff* frame, const Packet& answer) {
+  return fingerprint_toward(answer, answer.source, reversed(ports_or_identifier(frame, answer)));
 }
 
-// Null if the map is full.
-template <typename Set = FlowSet>
-INLINE Set* find_or_add(void* sets, PageKey key) {
-  static_assert(sizeof(Set) <= sizeof tables.no_flows);
-  if (Set* set = lookup<Set>(sets, &key)) return set;
-  helper<BPF_FUNC_map_update_elem>(sets, &key, &tables.no_flows, __u64{BPF_NOEXIST});
-  return lookup<Set>(sets, &key);
+// A connection's address stays the same by any border, so it can go on by one that has not seen it begin.
+INLINE bool may_adopt(__u64 fingerprint) {
+  return (fingerprint & kFlowIsV4) == 0 || tables.steering.adopts_ipv4 != 0;
 }
 
-template <typename Set = FlowSet>
-INLINE Set* find_page(void* sets, PageKey key) {
-  return lookup<Set>(sets, &key);
-}
-
-// A set counts in seconds, and this clock is the cheaper.
+// Flows need no finer clock, and this one is the cheaper.
 INLINE __u64 flow_clock() { return helper<BPF_FUNC_ktime_get_coarse_ns, __u64>(); }
+
+INLINE __u32 current_beat() { return beat_of(flow_clock()); }
 
 }  // namespace tidemesh::bpf

@@ -30,11 +30,11 @@ constexpr int kAllHeaders = 256;
 // Gives the frame room for any answer, and pads the packet with zeros.
 INLINE bool widen(__sk_buff* frame) { return resize(frame, 2 * kAllHeaders); }
 
-// Makes a widened frame an answer to its packet, and sends that as any other. `sum` is the checksum in
+// Makes a widened frame an answer to its packet. `sum` is the checksum in
 // `body`, whose first `length` bytes are sent and whose others are zeros.
 template <typename Body>
-INLINE int answer(__sk_buff* frame, const Packet& packet, const Address& from, __u8 protocol, Body& body,
-                  __u16& sum, __u16 length) {
+INLINE bool build_answer(__sk_buff* frame, const Packet& packet, const Address& from, __u8 protocol,
+                         Body& body, __u16& sum, __u16 length) {
   constexpr __u32 kStart = ETH_HLEN + kAllHeaders;
   __u32 pseudo_header = swapped<__u32>(length + protocol);
   __u32 header_length = sizeof(iphdr);
@@ -62,10 +62,19 @@ INLINE int answer(__sk_buff* frame, const Packet& packet, const Address& from, _
     store(frame, kStart, header);
   }
   sum = checksum(sum_of(body, pseudo_header));
-  if (!store(frame, kStart + header_length, body) || !resize(frame, kAllHeaders + header_length + length) ||
-      !make_room(frame, -kAllHeaders, BPF_ADJ_ROOM_MAC))
-    return drop(no_error_sent);
+  return store(frame, kStart + header_length, body) && resize(frame, kAllHeaders + header_length + length) &&
+         make_room(frame, -kAllHeaders, BPF_ADJ_ROOM_MAC);
+}
+
+INLINE int send_answer(__sk_buff* frame, const Packet& packet, bool built) {
+  if (!built) return drop(no_error_sent);
   return owner_of(packet, packet.source) == tables.outbound ? come_in_by_hub(frame) : go_out_by_hub();
+}
+
+INLINE Address gateway_address(bool v6) {
+  const __u64 subnet = tables.pool6 + kGateway;
+  return {
+      {swapped<__u32>(subnet >> 32), swapped<__u32>(subnet), 0, swapped(v6 ? 1 : tables.pool + kGateway)}};
 }
 
 // Turns the packet into an error about it, from the gateway's address.
@@ -93,28 +102,23 @@ INLINE int send_error(__sk_buff* frame, Packet& packet, const Outcome& outcome) 
   icmp.checksum = ~checksum(sum);
   icmp.mtu = swapped(packet.v6 && outcome.snag == Snag::too_long && outcome.mtu < IPV6_MIN_MTU ? IPV6_MIN_MTU
                                                                                                : outcome.mtu);
-  const __u64 subnet = tables.pool6 + kGateway;
-  const Address gateway{{swapped<__u32>(subnet >> 32), swapped<__u32>(subnet), 0,
-                         swapped(packet.v6 ? 1 : tables.pool + kGateway)}};
-  return answer(frame, packet, gateway, packet.v6 ? IPPROTO_ICMPV6 : IPPROTO_ICMP, icmp, icmp.checksum,
-                kIcmpHeader + quoted);
+  return send_answer(
+      frame, packet,
+      build_answer(frame, packet, gateway_address(packet.v6), packet.v6 ? IPPROTO_ICMPV6 : IPPROTO_ICMP, icmp,
+                   icmp.checksum, kIcmpHeader + quoted));
 }
 
 // As the far end would answer, had it lost the connection (RFC 9293 §3.10.7.1). It takes no budget: it is no
 // longer than the phone's segment, and a phone's connections all end at once.
-INLINE int send_reset(__sk_buff* frame, const Packet& packet, bool refusal) {
+INLINE int send_reset(__sk_buff* frame, const Packet& packet) {
   TcpHeader tcp;
   if (packet.payload == 0 || !load(frame, packet.payload, tcp) || (tcp.flags & (kAck | kReset)) != kAck ||
       !widen(frame))
     return drop(no_error_sent);
-  tcp = TcpHeader{tcp.to,
-                  tcp.from,
-                  tcp.acknowledged,
-                  refusal ? swapped(own_exit()) : 0,
-                  sizeof tcp / 4 << 4,
-                  kReset,
-                  swapped(refusal ? kRefusalWindow : kFinalWindow)};
-  return answer(frame, packet, packet.destination, IPPROTO_TCP, tcp, tcp.checksum, sizeof tcp);
+  tcp = TcpHeader{tcp.to, tcp.from, tcp.acknowledged, 0, sizeof tcp / 4 << 4, kReset};
+  return send_answer(
+      frame, packet,
+      build_answer(frame, packet, packet.destination, IPPROTO_TCP, tcp, tcp.checksum, sizeof tcp));
 }
 
 // The kernel's own "too big", from a tunnel that has found its path narrow, counts the wrapping, which the
@@ -126,7 +130,7 @@ INLINE void allow_for_wrapping(__sk_buff* frame, const Packet& packet) {
       swapped(icmp[0]) != error_for(Snag::too_long, packet.v6) ||
       !quoted.read(frame, packet.payload + sizeof icmp) || !quoted.wrapped)
     return;
-  const __u16 mtu = swapped<__u16>(swapped(icmp[3]) - kWrappingBytes);
+  const __u16 mtu = swapped<__u16>(swapped(icmp[3]) - quoted.wrapping_bytes());
   helper<BPF_FUNC_l4_csum_replace>(frame, packet.payload + 2, __u64{icmp[3]}, __u64{mtu}, sizeof mtu);
   store(frame, packet.payload + 6, mtu);
 }

@@ -2,9 +2,8 @@
 
 #include "linux/bpf/border.hpp"
 #include "linux/bpf/detours.hpp"
-#include "linux/bpf/passage.hpp"
-#include "linux/bpf/refusals.hpp"
 #include "linux/bpf/slowing.hpp"
+#include "linux/bpf/steering.hpp"
 #include "linux/bpf/strays.hpp"
 #include "linux/bpf/wrapping.hpp"
 
@@ -53,19 +52,29 @@ struct Outcome {
   __u32 mtu;  // if it is too long
 };
 
+// Keeps the border's table of flows.
+INLINE Passage let_out(__sk_buff* frame, const Packet& packet) {
+  const __u32 owner = owner_of(packet, packet.source);
+  if (owner == 0) return Passage::leaves;
+  const FlowOfPacket flow = flow_of(frame, packet, owner);
+  if (flow.role == Role::query) return Passage::leaves;
+  if (flow.role == Role::opening) count_call(packet, owner, flow.fingerprint);
+  return let_flow_out(origin_of(frame, packet, owner, flow.role), flow.fingerprint,
+                      packet.wrapping.has(kExit));
+}
+
 // A packet that names its exit is dropped in silence while that has no way out, since its connection waits.
 INLINE Outcome leave_here(__sk_buff* frame, Packet& packet) {
   if (is_marked_as_stray(packet)) return {take_stray(frame, packet)};
   const bool named = packet.wrapping.has(kExit);
+  if (is_border() && packet.wrapping.purpose() != Purpose::straight) return {.snag = Snag::stop};
   int verdict = kNoWay;
   if (is_border() && (tables.way_out == WayOut::open || find_network(packet) != nullptr)) {
-    const __u32 origin = origin_of(frame, packet);
-    if (!passes_gate(frame, packet) && named)
-      return is_guess(origin) ? Outcome{drop(wrong_guess)} : Outcome{.snag = Snag::wrong_exit};
+    const Passage passage = let_out(frame, packet);
+    if (passage != Passage::leaves)
+      return passage == Passage::refused ? Outcome{.snag = Snag::misdirected} : Outcome{drop(wrong_exit)};
     packet.hide_from_verifier(frame);
     if (!unwrap(frame, packet)) return {drop(not_routable)};
-    packet.hide_from_verifier(frame);
-    if (!may_let_out(frame, packet, origin)) return {drop(wrong_guess)};
     packet.hide_from_verifier(frame);
     if (named && is_for_router(packet) && !suits_router(frame, packet)) return {drop(management)};
     limit_window(frame, packet);
@@ -80,16 +89,18 @@ INLINE Outcome leave_here(__sk_buff* frame, Packet& packet) {
 VERIFIED_ONCE bool is_stranded(bool v6) {
   constexpr __u32 kRestartSeconds = 10;
   const __u32 since = v6 ? tables.no_default_since[0] : tables.no_default_since[1];
-  return since != 0 && (v6 ? tables.steering.best[0] : tables.steering.best[1]) == 0 &&
+  return since != 0 && (v6 ? tables.steering.in_reach[0] : tables.steering.in_reach[1]) == 0 &&
          current_second() > since + kRestartSeconds;
 }
 
-// A border's kernel may be at work though its daemon is not, so a SYN gets one try. A connection that is open
+// A border's kernel may be at work though its daemon is not, so a SYN gets one try. A flow that is open
 // waits in silence.
 INLINE bool is_to_be_refused(__sk_buff* frame, const Packet& packet) {
-  if (!is_stranded(packet.v6) || packet.payload == 0 || role_of(frame, packet, 0) != Role::opening ||
-      exit_of_network(packet) != 0)
+  if (!is_stranded(packet.v6) || packet.payload == 0 || packet.wrapping.word != 0 ||
+      packet.is_icmp_error(frame))
     return false;
+  const Role role = role_of(frame, packet, packet.port(frame));
+  if (role != Role::opening) return role == Role::query;
   const __u32 sequence = tcp_number(frame, packet, __builtin_offsetof(TcpHeader, sequence));
   __u32& tried = tables.stranded_syns[spread(sequence) % kStrandedSyns];
   const bool repeated = tried == sequence;
@@ -104,23 +115,15 @@ enum class Entrance { access, mesh, hub };
 template <Entrance kEntrance>
 INLINE Outcome forward(__sk_buff* frame, Packet& packet, __u8 ttl) {
   if (ttl == 0) return {.snag = Snag::out_of_hops};
-  if (kEntrance != Entrance::access && is_refusal_for_guest(frame, packet))
-    return kEntrance == Entrance::hub ? Outcome{catch_refusal(frame, packet)}
-                                      : Outcome{.snag = Snag::needs_hub};
-  packet.hide_from_verifier(frame);
   Hop hop{};
   __u32 anchor = 0;
   Match match = Match::none;
   if (!packet.wrapped) {
     match = find_hop(packet, hop, anchor);
-    const bool needs_exit = kEntrance != Entrance::mesh && match != Match::longer;
-    const __u32 network = needs_exit ? exit_of_network(packet) : 0;
-    if (needs_exit) packet.wrapping = {network % kKeepsConnections};
-    // A UDP flow is all of a socket's peers, so it cannot keep the exit of one network.
-    if (needs_exit && (network == 0 || (network >= kKeepsConnections && packet.protocol == IPPROTO_TCP))) {
-      const Snag snag =
-          kEntrance == Entrance::hub ? steer_at_hub(frame, packet, hop) : steer_usual(frame, packet);
+    if (kEntrance != Entrance::mesh && match != Match::longer) {
+      const Snag snag = steer<kEntrance == Entrance::hub>(frame, packet, hop);
       if (snag != Snag::none) return {.snag = snag};
+      packet.hide_from_verifier(frame);
     }
   } else if (!packet.wrapping.has(kExit)) {
     return {.snag = Snag::needs_hub};
@@ -132,7 +135,7 @@ INLINE Outcome forward(__sk_buff* frame, Packet& packet, __u8 ttl) {
   if (packet.wrapping.has(kExit)) hop = hop_to_router(packet.wrapping.router());
   if (hop.interface == 0) return {drop(no_route)};
   if (kEntrance != Entrance::hub && needs_hubs_route(frame, packet)) return {.snag = Snag::needs_hub};
-  const __u32 added = wraps ? kWrappingBytes : 0;
+  const __u32 added = wraps * kWrappingBytes + packet.has_tour * sizeof(Tour);
   const __u32 length = bare_length(frame, packet) + added;
   // A packet's fragments must all reach one border, so a short one goes bare wherever a full one would.
   const __u32 full = IPV6_MIN_MTU + added;

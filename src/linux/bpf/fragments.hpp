@@ -32,7 +32,7 @@ INLINE bool finish_checksum(__sk_buff* frame, const Packet& packet) {
   if (packet.payload == 0 || (packet.protocol != IPPROTO_TCP && packet.protocol != IPPROTO_UDP)) return true;
   const __u32 checksum_at = packet.payload + (packet.protocol == IPPROTO_TCP ? 16 : 6);
   if (!is_unfinished(frame, checksum_at)) return true;
-  __u32 piece[16];
+  __u32 piece[20];  // more than the longest headers
   constexpr __u32 kPieces = ETH_DATA_LEN / sizeof piece + 1;
   constexpr __u32 kLongest = kPieces * sizeof piece;
   if (packet.length > kLongest || !resize(frame, sizeof(Wrapped<iphdr>) + kLongest)) return false;
@@ -50,13 +50,13 @@ INLINE bool finish_checksum(__sk_buff* frame, const Packet& packet) {
 
 // Each fragment is a copy of all that is left, which hub_out cuts to the length that its header states. What
 // is left after the last round stays in the frame.
-INLINE bool send_fragments(__sk_buff* frame, Wrapped<iphdr>& all, bool wrapped, __u32 mtu) {
+INLINE bool send_fragments(__sk_buff* frame, Wrapped<iphdr>& all, __u32 wrapping_bytes, __u32 mtu) {
   constexpr int kRounds = 8;
-  const __u32 header_length = wrapped ? sizeof all : sizeof all.header;
+  const __u32 header_length = sizeof all.header + wrapping_bytes;
   const auto begin_fragment = [&](__u16 data, __u16 fragment) __attribute__((always_inline)) {
     all.header.tot_len = swapped<__u16>(header_length + data);
     all.header.frag_off = swapped(fragment);
-    return store_header(frame, all, wrapped);
+    return store_header(frame, all, wrapping_bytes);
   };
   const __u32 each = ((mtu < ETH_DATA_LEN ? mtu : ETH_DATA_LEN) - sizeof all.header) & ~7U;
   __u32 left = frame->len - ETH_HLEN - header_length;
@@ -89,7 +89,7 @@ INLINE bool split(__sk_buff* frame, const Packet& packet, __u32 mtu) {
       (swapped(all.header.frag_off) & kDontFragment) != 0)
     return false;
   if (frame->gso_size != 0) return shorten_segments(frame, bare_length(frame, packet) - mtu);
-  return finish_checksum(frame, packet) && send_fragments(frame, all, packet.wrapped, mtu);
+  return finish_checksum(frame, packet) && send_fragments(frame, all, packet.wrapping_bytes(), mtu);
 }
 
 }  // namespace tidemesh::bpf

@@ -80,7 +80,7 @@ INLINE bool make_room(__sk_buff* frame, int bytes, bpf_adj_room_mode after, __u6
 // The length that a link must carry, beside any wrapping. Each of the packets in a merged one counts by
 // itself.
 INLINE __u32 bare_length(__sk_buff* frame, const Packet& packet) {
-  const __u32 around = ETH_HLEN + packet.wrapped * kWrappingBytes;
+  const __u32 around = ETH_HLEN + packet.wrapping_bytes();
   if (frame->gso_size == 0) return frame->len - around;
   constexpr __u32 kTcpWords = 12;
   constexpr __u32 kUdpHeader = 8;

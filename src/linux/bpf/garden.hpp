@@ -81,7 +81,8 @@ INLINE int turn_back(__sk_buff* frame, const Packet& packet) {
     tcp.checksum = ~checksum(sum_of(tables.garden.redirect));
     length += kRedirectBytes;
   }
-  return answer(frame, packet, packet.destination, IPPROTO_TCP, tcp, tcp.checksum, length);
+  return send_answer(frame, packet,
+                     build_answer(frame, packet, packet.destination, IPPROTO_TCP, tcp, tcp.checksum, length));
 }
 
 }  // namespace tidemesh::bpf

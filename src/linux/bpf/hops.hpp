@@ -32,9 +32,18 @@ INLINE Match find_hop(const Packet& packet, Hop& hop, __u32& anchor) {
 }
 
 // Null unless some border has announced the destination's network.
-INLINE const __u32* find_network(const Packet& packet) {
+INLINE const Stops* find_network(const Packet& packet) {
   const Destination key{kDestinationBits, packet.v6, packet.destination};
-  return lookup<__u32>(&network_exits, &key);
+  return lookup<Stops>(&network_exits, &key);
+}
+
+// For a packet from the pool for a network that lies behind only some borders. Otherwise null.
+INLINE const Stops* stops_of_network(const Packet& packet) {
+  const Stops* stops = find_network(packet);
+  return stops != nullptr && stops->borders[0] != 0 && !packet.options &&
+                 index_of(packet, packet.source) != kOutside
+             ? stops
+             : nullptr;
 }
 
 // It drops if that router is out of reach.
@@ -51,8 +60,9 @@ enum class Snag : __u32 {
   too_long,
   exit_awaited,
   exit_lost,
-  wrong_exit,  // it has not passed the gate
-  needs_hub,   // only hub_out can choose its exit
+  stop,         // of its tour, or it is a probe
+  misdirected,  // this border does not have its flow
+  needs_hub,    // only hub_out can choose its exit
 };
 
 }  // namespace tidemesh::bpf

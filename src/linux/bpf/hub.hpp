@@ -4,12 +4,13 @@
 #include "linux/bpf/forward.hpp"
 #include "linux/bpf/fragments.hpp"
 #include "linux/bpf/outside.hpp"
+#include "linux/bpf/tours.hpp"
 
 // The program on the hub, which has the kernel's own packets for the pool, and those that met a snag.
 namespace tidemesh::bpf {
 
 extern "C" SECTION("tc") int hub_out(__sk_buff* frame) {
-  if (frame->protocol == swapped(kFlowsOfPhone)) return hand_over_flows(frame);
+  if (frame->protocol == swapped(Question::kEtherType)) return answer_next_daemon(frame);
   Packet packet;
   if (!packet.read(frame, ETH_HLEN) || stays_on_link(packet)) return drop(not_routable);
   if (is_border() && is_copy_of_stray(frame, packet)) {
@@ -35,9 +36,13 @@ extern "C" SECTION("tc") int hub_out(__sk_buff* frame) {
   packet.hide_from_verifier(frame);
   if (is_border() && frame->ingress_ifindex == tables.uplink) follow_sender(frame, packet, to);
   packet.hide_from_verifier(frame);
-  if (to != kOutside && !came_from_district(frame)) note_let_in(frame, packet);
+  if (packet.protocol == Receipt::kProtocol && index_of(packet, packet.source) == kGateway) {
+    if (!came_from_district(frame)) return drop(from_outside);
+    if (is_receipt_for_guest(packet)) return take_receipt(frame, packet);
+  }
   packet.hide_from_verifier(frame);
-  if (frame->ingress_ifindex == 0 && to != kOutside) mark_refusal(frame, packet);
+  if (is_border() && to != kOutside && index_of(packet, packet.source) == kOutside)
+    note_let_in(frame, packet);
   packet.hide_from_verifier(frame);
   if (frame->ingress_ifindex == 0) allow_for_wrapping(frame, packet);
   packet.hide_from_verifier(frame);
@@ -46,9 +51,9 @@ extern "C" SECTION("tc") int hub_out(__sk_buff* frame) {
   packet.hide_from_verifier(frame);
   if (outcome.snag == Snag::too_long && split(frame, packet, outcome.mtu)) return go_out_by_hub();
   if (outcome.snag == Snag::exit_awaited) return drop(no_route);
-  const bool refused = outcome.snag == Snag::wrong_exit;
-  if (refused || (outcome.snag == Snag::exit_lost && packet.protocol == IPPROTO_TCP))
-    return send_reset(frame, packet, refused);
+  if (is_border() && (outcome.snag == Snag::stop || outcome.snag == Snag::misdirected))
+    return stop_at_border(frame, packet, outcome.snag == Snag::misdirected);
+  if (outcome.snag == Snag::exit_lost && packet.protocol == IPPROTO_TCP) return send_reset(frame, packet);
   packet.hide_from_verifier(frame);
   return send_error(frame, packet, outcome);
 }

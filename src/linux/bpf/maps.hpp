@@ -2,9 +2,6 @@
 
 #include <linux/pkt_cls.h>
 
-#include "linux/bpf/few_flows.hpp"
-#include "linux/bpf/flow_pages.hpp"
-#include "linux/bpf/gate.hpp"
 #include "linux/bpf/packet.hpp"
 
 using namespace tidemesh::bpf;
@@ -31,8 +28,8 @@ MAP(own_addresses, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kOwnAddresses, Address,
 MAP(networks, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kNetworks, PrefixKey, Reach);
 // What a phone may reach before it is admitted, beside the gateway and the resolvers.
 MAP(garden, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kNetworks, PrefixKey, __u8);
-// mesh::NetworkExits, in the form of a flow's exit. It holds the networks of all standings twice over.
-MAP(network_exits, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, 65536, Destination, __u32);
+// mesh::NetworkExits. It holds the networks of all standings twice over.
+MAP(network_exits, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, 65536, Destination, Stops);
 // MAC addresses, in the form of Tables::phones.
 MAP(bans, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kBans, __u64, __u8);
 // Places in the pool that get nothing from outside, since their last holders' connections are still tracked.
@@ -41,14 +38,13 @@ MAP(withheld, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, 1, __u32, __u8);
 MAP(lease_ends, BPF_MAP_TYPE_ARRAY, BPF_F_MMAPABLE, 1, __u32, __u32[2]);
 // To places in Tables::hops and Tables::outlets.
 MAP(places, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kHops, HopKey, __u8);
-// By the page_key() of an owner_of(). The daemon gives the last two their sizes on a border.
-MAP(hosted_flows, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kPhones, PageKey, FlowSet);
-MAP(tcp_ends, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kPhones, PageKey, PageEnds);
-MAP(let_out_flows, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, 1, PageKey, FlowSet);
-MAP(few_let_out, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, 1, PageKey, FewFlows);
-// These too get their sizes on a border.
+// By owner_of(), and then by Hint::key().
+MAP(plans, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kPhones, __u32, Plan);
+MAP(hints, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kHints, __u64, Hint);
+// These get their sizes on a border. A client is an owner that has bindings, with the beat of their last use.
+MAP(bindings, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, 1, Binding::Key, Binding);
+MAP(clients, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, 1, __u32, __u32);
 MAP(windows, BPF_MAP_TYPE_LRU_HASH, 0, 1, ConnectionKey, Window);
-MAP(gates, BPF_MAP_TYPE_LRU_HASH, 0, 1, ConnectionKey, Gate);
 // Of Alerts. One that finds no room is raised again soon.
 RING(alerts, 4096);
 }

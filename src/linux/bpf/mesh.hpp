@@ -44,10 +44,13 @@ extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
   const bool from_phone = index_of(packet, packet.source) != kOutside;
   if (!from_phone && index_of(packet, packet.destination) == kOutside) return kPass;
   if (to_management(packet)) return drop(management);
+  if (is_receipt_for_guest(packet) && tables.in_charge != 0) return take_receipt(frame, packet);
+  packet.hide_from_verifier(frame);
   if (on_link || (!packet.wrapped && !packet.detoured() && is_for_router(packet))) {
     if (from_phone) {
-      if (on_link || !is_for_a_borders_host(frame, packet)) return guard_router(frame, packet);
-    } else if (!is_refusal_for_guest(frame, packet)) {
+      const bool stays = on_link || !(is_for_a_borders_host(frame, packet) || is_receipt_for_guest(packet));
+      if (stays) return guard_router(frame, packet);
+    } else {
       note_answer(frame, packet);
       return kPass;
     }

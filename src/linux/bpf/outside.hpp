@@ -134,9 +134,9 @@ INLINE bool may_be_offloaded(__sk_buff* frame, const Packet& packet) {
   if (reach_of(packet.source) <= Reach::closed) return false;
   if (border_is_attended()) return true;
   const Role role = role_of_answer(frame, packet);
-  return packet.protocol == IPPROTO_TCP
-             ? role == Role::middle
-             : let_flow_in(owner_of(packet, packet.destination), fingerprint_of_answer(frame, packet), role);
+  return packet.protocol == IPPROTO_TCP ? role == Role::middle
+                                        : let_flow_in(owner_of(packet, packet.destination),
+                                                      fingerprint_of_answer(frame, packet), role, 0, false);
 }
 
 // For a packet that the kernel has routed to the hub. It forwards IPv6 from all interfaces or from none.

@@ -7,31 +7,13 @@
 
 #include "linux/bpf/kernel.hpp"
 #include "linux/bpf/tables.hpp"
+#include "linux/bpf/wrapped.hpp"
 
 namespace tidemesh::bpf {
 
-// Sends a packet somewhere that its destination does not say. docs/wire.md has the format.
-struct Wrapping {
-  // Flags beside kExit.
-  static constexpr __u32 kGuess = 0x08 << 24;
-  static constexpr __u32 kFollowsQuote = 0x10 << 24;  // an ICMP error, on its way to the phone's router
-  static constexpr __u32 kBehindDetour = 1;           // in place of one that was not read
-
-  __u32 word;
-
-  __attribute__((always_inline)) bool has(__u32 flag) const { return (word & flag) != 0; }
-  __attribute__((always_inline)) __u32 router() const { return word % kExit; }
-};
+static_assert(kTourBytes == kWrappingRoom);
 
 constexpr __u32 kIcmpHeader = 8;
-constexpr int kWrappingBytes = 8;
-// What comes before it: an option of IPv4, or one alone in a Destination Options header (RFC 4727).
-constexpr __u32 kFraming4 = 158U << 24 | kWrappingBytes << 16;  // and a sender_tag()
-constexpr __u32 kFraming6 = 0x1e << 8 | sizeof(Wrapping);
-// An Itinerary travels in the same way, ahead of any Wrapping.
-constexpr int kDetourBytes = 24;
-constexpr __u32 kDetourFraming4 = 158U << 24 | kDetourBytes << 16;
-constexpr __u32 kDetourFraming6 = (kDetourBytes / 8 - 1) << 16 | 0x1e << 8 | (kDetourBytes - 4);
 
 struct Packet {
   Address source;
@@ -41,12 +23,17 @@ struct Packet {
   __u32 fragment;     // the same for the fragments of one packet, and 0 if it is whole
   Wrapping wrapping;  // that it has, or is to be given if it goes to a neighbour
   bool wrapped;
+  bool has_tour;
   bool v6;
   bool options;       // of IPv4, but for the wrapping
   __u8 first_header;  // of IPv6, but for the wrapping
   __u8 protocol;
   __u8 ttl;
   __u16 start;  // the header's first two bytes, which hold the DSCP
+
+  __attribute__((always_inline)) __u32 wrapping_bytes() const {
+    return wrapped * kWrappingBytes + has_tour * sizeof(Tour);
+  }
 
   // Nothing is then known of its wrapping, or in IPv6 of its payload.
   __attribute__((always_inline)) bool detoured() const {
@@ -88,12 +75,13 @@ struct Packet {
       options = false;
       __builtin_memcpy(&start, &header, sizeof start);
       if (protocol == IPPROTO_DSTOPTS) load(frame, payload, option);
-      wrapped = (swapped(option[0]) & 0xffffff) == kFraming6;
+      has_tour = (swapped(option[0]) & 0xffffff) == kTourFraming6;
+      wrapped = has_tour || (swapped(option[0]) & 0xffffff) == kFraming6;
       if ((swapped(option[0]) & 0xffffff) == kDetourFraming6) wrapping = {Wrapping::kBehindDetour};
       if (wrapped) {
         wrapping = {swapped(option[1])};
         protocol = swapped(option[0]) >> 24;
-        payload += kWrappingBytes;
+        payload += wrapping_bytes();
       }
       first_header = protocol;
       fragment = 0;
@@ -114,11 +102,12 @@ struct Packet {
     length = swapped(header.tot_len);
     options = header.ihl * 4U > sizeof header;
     if (options) load(frame, offset + sizeof header, option);
-    wrapped = (option[0] & swapped(0xffff0000)) == swapped(kFraming4);
+    has_tour = (option[0] & swapped(0xffff0000)) == swapped(kTourFraming4);
+    wrapped = has_tour || (option[0] & swapped(0xffff0000)) == swapped(kFraming4);
     if (option[0] == swapped(kDetourFraming4)) wrapping = {Wrapping::kBehindDetour};
     if (wrapped) {
       wrapping = {swapped(option[1])};
-      options = header.ihl * 4U != sizeof header + kWrappingBytes;
+      options = header.ihl * 4U != sizeof header + wrapping_bytes();
     }
     first_header = protocol = header.protocol;
     ttl = header.ttl;

@@ -2,7 +2,6 @@
 #include "linux/bpf/access.hpp"
 #include "linux/bpf/border.hpp"
 #include "linux/bpf/copies.hpp"
-#include "linux/bpf/flow_edits.hpp"
 #include "linux/bpf/hub.hpp"
 #include "linux/bpf/mesh.hpp"
 

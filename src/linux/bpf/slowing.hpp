@@ -7,8 +7,6 @@
 // Applies window.hpp to packets.
 namespace tidemesh::bpf {
 
-INLINE __u32 reversed(__u32 ports) { return ports << 16 | ports >> 16; }
-
 // For a packet that is being delivered to a phone.
 INLINE void note_backlog(__sk_buff* frame, const Packet& packet) {
   if (packet.dscp() == kBacklogDscp)

@@ -1,213 +1,193 @@
 #pragma once
 
-#include "linux/bpf/budgets.hpp"
-#include "linux/bpf/connections.hpp"
-#include "linux/bpf/frames.hpp"
-#include "linux/bpf/hops.hpp"
-#include "linux/bpf/hub_frames.hpp"
+#include "linux/bpf/hints.hpp"
+#include "linux/bpf/wrapping.hpp"
 
-// Chooses the exit for a packet that begins its way to the internet at this router.
+// Sends a packet that begins its way to the internet at this router to its exit, or on a tour to find it.
 namespace tidemesh::bpf {
-
-INLINE __u32 own_exit() { return kExit | tables.outbound % kExit; }
 
 // Whether its wrapping names this router as the exit.
 INLINE bool leaves_here(const Packet& packet) {
   return packet.wrapping.has(kExit) && packet.wrapping.router() == tables.outbound % kExit;
 }
 
-VERIFIED_ONCE FlowSet::Offer offer_in_page(PageKey key, __u32 fingerprint, __u32 beat) {
-  FlowSet* set = find_page(&hosted_flows, key);
-  return set != nullptr ? set->offer_for(beat, fingerprint) : FlowSet::offer_at(FlowSet::Price::new_page);
+// Null before the daemon has made any plan.
+INLINE const Stops* stops_of(__u32 owner, bool v6) {
+  const __u32 router = tables.outbound;
+  const Plan* plan = lookup<Plan>(&plans, &owner);
+  if (plan == nullptr) plan = lookup<Plan>(&plans, &router);
+  return plan != nullptr ? &plan->of[opaque(!v6) % 2] : nullptr;
 }
 
-// Gives whether the word has changed.
-VERIFIED_ONCE bool note_ends_word(__u32 owner, __u32 fingerprint, __u64 spot, __u32 word, __u64 value) {
-  PageEnds* all = find_or_add<PageEnds>(&tcp_ends, page_key(owner, page_of_ends(Spot{spot}.page(), word)));
-  if (all == nullptr) return false;
-  __u64& place = all->at(fingerprint, Spot{spot}.offer());
-  const bool changed = place != value;
-  place = value;
-  return changed;
+INLINE bool has_default_route(const Packet& packet) {
+  return tables.no_default_since[opaque(!packet.v6) % 2] == 0;
 }
 
-// For os::Prodder, and for questions to the borders.
-INLINE void note_ends(__sk_buff* frame, const Packet& packet, __u32 owner, FlowOfPacket flow, __u64 spot) {
-  const auto note = [&](EndsWord word, __u32 high, __u32 low) __attribute__((always_inline)) {
-    return note_ends_word(owner, flow.fingerprint, spot, word, ends_of(swapped(high), swapped(low)));
-  };
-  const __u32* peer = packet.destination.words;
-  const bool is_new =
-      note(peer_and_ports, peer[3], swapped(packet.ports(frame))) || flow.role == Role::opening;
-  if (!is_new || !packet.v6) return;
-  note(peer_subnet, peer[0], peer[1]);
-  note(peer_middle, 0, peer[2]);
-  note(own_interface, packet.source.words[2], packet.source.words[3]);
+INLINE bool is_after(__u32 number, __u32 other) { return static_cast<__s32>(number - other) > 0; }
+
+// Numbers that have moved on show that the connection has worked, if only at another router.
+INLINE void note_segment(__sk_buff* frame, const Packet& packet, Role role, Hint& hint) {
+  TcpHeader tcp;
+  if (packet.payload == 0 || !load(frame, packet.payload, tcp)) return;
+  const __u32 sent = swapped(tcp.sequence) + frame->len - packet.payload - (tcp.words >> 4) * 4;
+  const __u32 acknowledged = swapped(tcp.acknowledged);
+  hint.finished |= finished_by(role, kPhoneFinished);
+  if (hint.ports == 0 || role == Role::opening) {
+    hint.peer = packet.destination;
+    __builtin_memcpy(hint.interface, &packet.source.words[2], sizeof hint.interface);
+    hint.ports = __u32{swapped(tcp.from)} << 16 | swapped(tcp.to);
+    hint.sent = sent;
+    hint.finished *= role != Role::opening;
+  } else if (role == Role::closing || (acknowledged == hint.acknowledged && !is_after(sent, hint.sent))) {
+    return;
+  }
+  hint.sent += is_after(sent, hint.sent) * (sent - hint.sent);
+  hint.acknowledged = acknowledged;
+  hint.waiting_since = 0;
+  hint.ended = hint.ended && hint.disowned;
 }
 
-// A function has five arguments at most.
-struct Occasion {
-  __u32 at_hub;
-  __u32 network;  // as FlowSet::steer takes it
-};
+// Where a packet goes: a Wrapping's word, with 0 for the default route, or one of these.
+constexpr __u32 kNowhere = 1;
+constexpr __u32 kEnded = 2;
 
-// Gives a Course. With no room for a set, the flow is not recorded.
-VERIFIED_ONCE __u64 steer_flow(__u32 owner, __u32 fingerprint, Role role, __u64 occasion, __u64 found) {
-  const auto [at_hub, network] = __builtin_bit_cast(Occasion, occasion);
-  const Spot spot{found};
-  if (role == Role::opening) ++tables.connections_opened;
-  FlowSet* first = find_or_add(&hosted_flows, owner);
-  if (first == nullptr) return __builtin_bit_cast(__u64, unrecorded(fingerprint, tables.steering, network));
-  FlowSet* page = spot.page() == 0 ? first : find_or_add(&hosted_flows, page_key(owner, spot.page()));
-  FlowSet::Entry* place = nullptr;
-  if (page != nullptr && opaque(spot.exists()) != 0) place = &page->place_at(fingerprint, spot.offer());
-  return __builtin_bit_cast(__u64, first->steer(place, spot.page() != 0, flow_clock(), fingerprint, role,
-                                                tables.steering, at_hub != 0, owner, network));
+INLINE __u32 straight_to(const Stops& stops, __u32 exit) { return stops.alone != 0 ? 0 : exit; }
+
+INLINE __u32 tour_from(const Stops& stops, __u32 first) {
+  return Wrapping::of(first, stops.borders[1] != 0 ? Purpose::touring : Purpose::last_stop, stops.revision)
+      .word;
 }
 
-// Gives a Spot.
-VERIFIED_ONCE __u64 spot_for(__u32 owner, __u32 fingerprint) {
-  const __u32 beat = FlowSet::beat_of(flow_clock());
-  const auto offer_in = [&](__u32 page) __attribute__((always_inline)) {
-    return offer_in_page(page_key(owner, page), fingerprint, beat);
-  };
-  return best_spot(offer_in).word;
+INLINE void refuse_here(Hint& hint, __u32 now) {
+  hint.on_refused(now);
+  ++tables.steering.refusals;
 }
 
-// A packet for a network behind only some borders comes with that network's exit as its wrapping.
-INLINE Course course_of(__sk_buff* frame, const Packet& packet, __u32 owner, __u32& fingerprint,
-                        bool at_hub) {
-  FlowOfPacket flow = flow_of(frame, packet, owner);
-  const __u32 network = packet.wrapping.word;
-  if (network != 0 && is_syn_ack(frame, packet)) flow.role = Role::opening;  // a host there has called
-  fingerprint = flow.fingerprint;
-  if (flow.role == Role::query) return unrecorded(fingerprint, tables.steering, network);
-  const __u64 spot = spot_for(owner, fingerprint);
-  const auto occasion = __builtin_bit_cast(__u64, Occasion{at_hub, network});
-  const auto course = __builtin_bit_cast(Course, steer_flow(owner, fingerprint, flow.role, occasion, spot));
-  if (Spot{spot}.keeps_ends(fingerprint, course) && packet.payload != 0)
-    note_ends(frame, packet, owner, flow, spot);
+INLINE __u32 course_of_segment(const Packet& packet, Role role, const Stops& stops, Hint& hint, __u32 now) {
+  if (role == Role::opening) {
+    hint.end_wait();
+    hint.exit = stops.opens;
+    hint.confirmed = stops.alone != 0;
+    return straight_to(stops, stops.opens);
+  }
+  if (hint.ended) return kEnded;
+  hint.revision = stops.revision;
+  if (stops.alone != 0 && hint.exit == 0) {
+    hint.exit = stops.borders[0];
+    hint.confirmed = true;
+  }
+  const bool listed = stops.has(hint.exit);
+  // With no border in sight, a default route leads through a stock Babel router.
+  if ((stops.borders[0] | hint.exit) == 0 && has_default_route(packet)) return 0;
+  // No other can have it. Its exit may yet pass it to a host of its own, or say that it has lost it.
+  if (stops.borders[0] == 0 || (!listed && hint.confirmed && !may_adopt(hint.fingerprint))) {
+    refuse_here(hint, now);
+    hint.toured_exit = true;
+    return hint.exit != 0 ? hint.exit : kNowhere;
+  }
+  if (listed && hint.confirmed && (hint.waiting_since | hint.refused) == 0)
+    return straight_to(stops, hint.exit);
+  hint.toured_exit = listed;
+  return tour_from(stops, listed ? hint.exit : stops.borders[0]);
+}
+
+INLINE __u32 course_of_datagram(const Packet& packet, const Stops& stops, Hint& hint, __u32 now) {
+  // After such a pause it may have worked beyond a split, and after the longer its border may have forgotten
+  // it.
+  constexpr __u32 kPause = 2 * kBeatsPerSecond;
+  constexpr __u32 kLife = 25 * kBeatsPerSecond;
+  const bool stranded = stops.borders[0] == 0 && !has_default_route(packet);
+  if (!stranded || now - hint.used > kPause) hint.end_wait();
+  if (stranded) refuse_here(hint, now);
+  if (stops.borders[0] == 0) return hint.ended ? kEnded : 0;
+  if (hint.confirmed && hint.revision == stops.revision && now - hint.used < kLife && stops.has(hint.exit))
+    return hint.exit;
+  hint.confirmed = false;
+  hint.revision = stops.revision;
+  return tour_from(stops, stops.borders[0]);
+}
+
+INLINE __u32 course_of(__sk_buff* frame, const Packet& packet, __u32 owner, const Stops& stops) {
+  const FlowOfPacket flow = flow_of(frame, packet, owner);
+  const bool tcp = packet.protocol == IPPROTO_TCP;
+  if (flow.role == Role::query || (!tcp && stops.alone != 0)) return straight_to(stops, stops.opens);
+  if (flow.role == Role::opening) ++tables.connections_opened;
+  Hint* hint = hint_of(owner, flow.fingerprint, true);
+  if (hint == nullptr) {
+    if (flow.role == Role::opening || stops.alone != 0) return straight_to(stops, stops.opens);
+    return stops.borders[0] != 0 ? tour_from(stops, stops.borders[0]) : 0;
+  }
+  const __u32 now = current_beat();
+  if (tcp) note_segment(frame, packet, flow.role, *hint);
+  const __u32 course = tcp ? course_of_segment(packet, flow.role, stops, *hint, now)
+                           : course_of_datagram(packet, stops, *hint, now);
+  hint->used = now;
   return course;
 }
 
-// For a phone's packet as it arrives. All but the usual cases are left to hub_out.
-INLINE Snag steer_usual(__sk_buff* frame, Packet& packet) {
-  if (packet.is_icmp_error(frame)) return Snag::needs_hub;
-  __u32 fingerprint;
-  const Course course = course_of(frame, packet, owner_of(packet, packet.source), fingerprint, false);
-  packet.wrapping = {course.exit};
-  return course.action == Course::send ? Snag::none : Snag::needs_hub;
-}
-
-// A phone that is delivered here, or this router.
-INLINE bool is_hosted(__u32 owner) {
-  return owner == tables.outbound || (host_entry(owner - tables.pool) & kLocal) != 0;
-}
-
-INLINE FlowSet::Entry* hosted_entry(__u32 owner, __u32 fingerprint) {
-  const Spot spot{spot_for(owner, fingerprint)};
-  if (!spot.is_own()) return nullptr;
-  FlowSet* page = find_page(&hosted_flows, page_key(owner, spot.page()));
-  return page != nullptr ? &page->place_at(fingerprint, spot.offer()) : nullptr;
-}
-
-// For an ICMP error about the flow, which is no use of it. 0 if it has none.
-VERIFIED_ONCE __u32 exit_of_flow(__u32 owner, __u32 fingerprint) {
-  if (const FlowSet::Entry* entry = hosted_entry(owner, fingerprint)) return entry->exit;
-  const FlowSet* first = find_page(&hosted_flows, owner);
-  if (first == nullptr) return 0;
-  const FlowSet::Entry rest = first->overflow[fingerprint % kFlowKinds];
-  return rest.lives(FlowSet::beat_of(flow_clock())) ? rest.exit : 0;
-}
-
-// Gives whether the flow is known.
-VERIFIED_ONCE bool date_hosted_flow(__u32 owner, __u32 fingerprint, Role role) {
-  FlowSet::Entry* entry = role != Role::query ? hosted_entry(owner, fingerprint) : nullptr;
-  if (entry == nullptr) return false;
-  *entry = entry->after_answer(FlowSet::beat_of(flow_clock()), role, tables.steering.last);
-  return true;
-}
-
-// For a packet that is being delivered.
-INLINE void note_answer(__sk_buff* frame, const Packet& packet) {
-  date_hosted_flow(owner_of(packet, packet.destination), fingerprint_of_answer(frame, packet),
-                   role_of_answer(frame, packet));
+// The packet's wrapping names the first stop, which changes places with the first of `stops`.
+INLINE bool begin_tour(__sk_buff* frame, Packet& packet, const Stops& stops) {
+  const __u32 first = kExit | packet.wrapping.router();
+  Tour tour{};
+  for (__u32 stop = 1; stop < Stops::kMost; ++stop) {
+    const __u32 border = stops.borders[stop];
+    tour.rest[stop - 1] = swapped<__u32>(border + is_below(border % Stops::kIfUnknown ^ first, 1) *
+                                                      (stops.borders[0] - border));
+  }
+  return set_wrapping(frame, packet, kTourBytes, tour);
 }
 
 // Only the border that let a packet in can translate an error about it, and only the phone's router knows
-// which that was. So the error follows the route of the packet that it quotes, as far as that router.
-INLINE void steer_error(__sk_buff* frame, Packet& packet, Hop& hop) {
+// where to seek that. So the error follows the route of the packet that it quotes, as far as that router.
+// Gives the stops if it is to tour.
+INLINE const Stops* steer_error(__sk_buff* frame, Packet& packet, Hop& hop, const Stops* stops) {
   Packet quoted;
-  if (tables.steering.wraps == 0 || !quoted.read(frame, packet.payload + kIcmpHeader)) return;
+  if (tables.steering.has_peers == 0 || !quoted.read(frame, packet.payload + kIcmpHeader)) return nullptr;
   const __u32 owner = owner_of(quoted, quoted.destination);
-  if (owner == 0) return;
+  if (owner == 0) return nullptr;
   if (!came_from_district(frame)) {
     packet.wrapping = {own_exit()};
   } else if (is_hosted(owner)) {
-    const __u32 fingerprint = fingerprint_of_answer(frame, quoted);
-    const __u32 exit = exit_of_flow(owner, fingerprint);
-    packet.wrapping = {exit != 0 ? exit : tables.steering.best[fingerprint & kFlowIsV4]};
+    const Hint* hint = hint_of(owner, fingerprint_of_answer(frame, quoted), false);
+    if (stops == nullptr) stops = stops_of(owner, packet.v6);
+    if (stops == nullptr || stops->borders[0] == 0) return nullptr;
+    packet.wrapping = {hint != nullptr && hint->confirmed ? hint->exit
+                                                          : tour_from(*stops, stops->borders[0])};
+    return stops;
   } else if (index_of(packet, packet.source) == kGateway) {
     packet.wrapping = {Wrapping::kFollowsQuote};
     __u32 anchor = 0;
     find_hop(quoted, hop, anchor);
   }
+  return nullptr;
 }
 
-// The budget bounds the daemon's work.
-INLINE void copy_guess(__sk_buff* frame, const HubHeader& header) {
-  if (frame->len > kLongestCopy || !afford_own(Budget::guesses, header.owner, 500, 100)) return;
-  if (store(frame, 0, header) && store(frame, sizeof header, swapped(kCopyOfGuess)))
-    helper<BPF_FUNC_clone_redirect>(frame, tables.hub, __u64{BPF_F_INGRESS});
-  store(frame, sizeof header, static_cast<__u16>(frame->protocol));
-}
-
-// For any packet that has no wrapping yet.
-INLINE Snag steer_at_hub(__sk_buff* frame, Packet& packet, Hop& hop) {
+// For a packet that has no wrapping yet. Errors and longer tours are left to hub_out.
+template <bool kAtHub>
+INLINE Snag steer(__sk_buff* frame, Packet& packet, Hop& hop) {
   if (packet.options) return Snag::none;
+  const Stops* stops = stops_of_network(packet);
   if (packet.is_icmp_error(frame)) {
-    steer_error(frame, packet, hop);
-    return Snag::none;
-  }
-  const __u32 owner = owner_of(packet, packet.source);
-  if (owner == 0) return Snag::none;
-  // A guess may be sent again just as its phone leaves. And as the next daemon takes over, its access_in
-  // passes on the packets of phones that have come since this one ended.
-  const __u32 from = frame->ingress_ifindex;
-  if (!is_hosted(owner)) return from == 0 || from == tables.access ? Snag::exit_awaited : Snag::none;
-  __u32 fingerprint;
-  const Course course = course_of(frame, packet, owner, fingerprint, true);
-  if (course.action == Course::end) return Snag::exit_lost;
-  if (course.action == Course::send) {
-    packet.wrapping = {course.exit};
-    return Snag::none;
-  }
-  if (course.action == Course::guess) copy_guess(frame, {owner, fingerprint, course.exit});
-  packet.wrapping = {course.exit | Wrapping::kGuess};
-  return course.exit != 0 ? Snag::none : Snag::exit_awaited;
-}
-
-// Answers the next daemon, which cannot open this one's maps.
-INLINE int hand_over_flows(__sk_buff* frame) {
-  PageQuestion question{};
-  load(frame, 0, question);
-  const PageKey key = page_key(question.owner, question.page);
-  const auto give = [&](const auto* page) __attribute__((always_inline)) {
-    if (page == nullptr) return;
-    store(frame, ETH_HLEN, *page);
-    question.wants = PageQuestion::found;
-    store(frame, 0, question);
-  };
-  if (question.wants == PageQuestion::gate) {
-    ConnectionKey connection{};
-    load(frame, ETH_HLEN, connection);
-    give(lookup<Gate>(&gates, &connection));
-  } else if (question.wants == PageQuestion::ends) {
-    give(find_page<PageEnds>(&tcp_ends, key));
+    if (!kAtHub) return Snag::needs_hub;
+    stops = steer_error(frame, packet, hop, stops);
+    if (stops == nullptr) return Snag::none;
   } else {
-    give(find_page(&hosted_flows, key));
+    const __u32 owner = owner_of(packet, packet.source);
+    if (owner == 0) return Snag::none;
+    // As the next daemon takes over, its access_in passes on the packets of phones that have come since this
+    // one ended.
+    if (kAtHub && !is_hosted(owner))
+      return frame->ingress_ifindex == tables.access ? Snag::exit_awaited : Snag::none;
+    if (stops == nullptr) stops = stops_of(owner, packet.v6);
+    if (stops == nullptr) return Snag::none;
+    const __u32 course = course_of(frame, packet, owner, *stops);
+    if (course == kNowhere || course == kEnded)
+      return course == kEnded ? Snag::exit_lost : Snag::exit_awaited;
+    packet.wrapping = {course};
   }
-  return helper<BPF_FUNC_redirect>(tables.hub, __u64{BPF_F_INGRESS});
+  if (packet.wrapping.purpose() != Purpose::touring) return Snag::none;
+  if (!kAtHub) return Snag::needs_hub;
+  return begin_tour(frame, packet, *stops) ? Snag::none : Snag::exit_awaited;
 }
 
 }  // namespace tidemesh::bpf

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "linux/bpf/hops.hpp"
-#include "linux/bpf/passage.hpp"
+#include "linux/bpf/bindings.hpp"
+#include "linux/bpf/border.hpp"
 #include "linux/bpf/wrapping.hpp"
 
 // A provider may send an IPv6 answer to any border that has the prefix, but only the one that let the

@@ -20,7 +20,6 @@ inline constexpr __u32 kPhones = 8192;
 // Twice as many fit in hostapd's send buffer.
 inline constexpr __u32 kUnreadReports = 100;
 inline constexpr __u32 kSenders = 128;
-inline constexpr __u32 kStations = 512;
 inline constexpr __u32 kTalkers = 1024;
 inline constexpr __u32 kOpenPorts = 9;
 inline constexpr __u32 kInboundInterfaces = 16;
@@ -29,9 +28,11 @@ inline constexpr __u32 kOwnAddresses = 1024;
 inline constexpr __u32 kNetworks = 512;
 inline constexpr __u32 kStrandedSyns = 256;
 inline constexpr __u32 kFirstFragments = 256;
-// The phones whose flows a border records.
-inline constexpr __u32 kPhonesLetOut = 1 << 16;
-inline constexpr __u32 kWindows = 1 << 14;   // and the connections that it can slow
+inline constexpr __u32 kHints = 1 << 14;
+// The phones whose flows a border can record, those flows, and the connections that it can slow.
+inline constexpr __u32 kClients = 1 << 15;
+inline constexpr __u32 kBindings = 1 << 18;
+inline constexpr __u32 kWindows = 1 << 14;
 inline constexpr __u32 kLongestCopy = 9000;  // what the daemon can read in one piece
 inline constexpr __u32 kRecentExits = 512;
 inline constexpr __u32 kBans = 8192;
@@ -40,7 +41,7 @@ inline constexpr __u32 kWithheld = 4096;
 constexpr __u32 kLeaseIsOver = 1U << 31;
 inline constexpr __u32 kPrefixes = 1 << 21;
 inline constexpr __u16 kBabelPort = 6696;
-// What phones leave free of a mesh link's MTU. An exit takes 8 bytes of it, and a detour 24.
+// What phones leave free of a mesh link's MTU. An exit takes 8 bytes of it and a detour 24, or a tour all.
 inline constexpr __u32 kWrappingRoom = 32;
 
 // A host entry is 0 for no route, an anchor, or kLocal with a place in Tables::phones.
@@ -49,11 +50,6 @@ inline constexpr __u16 kLocal = 0x8000;
 // An array's elements take 8 bytes at least, so four addresses share one.
 struct HostGroup {
   __u16 entries[4];
-};
-
-// In network byte order. IPv4 is mapped: ::ffff:a.b.c.d.
-struct Address {
-  __u32 words[4];
 };
 
 struct PrefixKey {
@@ -69,16 +65,13 @@ struct Destination {
 };
 inline constexpr __u32 kDestinationBits = 32 + 128;
 
-// Beside a network's exit: its TCP connections are in their phones' sets, and only begin by that.
-inline constexpr __u32 kKeepsConnections = 2 * kExit;
-
 struct PrefixRoute {
   __u8 place;  // in Tables::hops
   __u8 is_default;
 };
 
 struct FlowOfPacket {
-  __u32 fingerprint;
+  __u64 fingerprint;
   Role role;
 };
 
@@ -177,7 +170,7 @@ enum Drop : __u32 {
   isolated,
   hole_before_replay,
   no_error_sent,
-  wrong_guess,
+  wrong_exit,
   wrapped_outside,
   not_admitted,
   detour_astray,
@@ -244,11 +237,9 @@ struct Tables {
   // The tick of the first frame that was left to the daemon since it last ran, or 0.
   __u32 unattended_since;
   __u32 has_rules;  // routing rules of others' that may apply to phones
-  // The sum of a MAC address and `unattended_since`, so each lapses when the daemon runs.
-  __u64 associations[kStations];
   RecentExit recent_exits[kRecentExits];
   FirstFragment first_fragments[kFirstFragments];
-  FlowSet no_flows;                    // what a new set is copied from, since the stack is too small
+  Hint no_hint;                        // what a new one is copied from, since the stack is small
   __u32 stranded_syns[kStrandedSyns];  // their sequence numbers
   Talker talkers[kTalkers];
   Arrivals arrivals;
@@ -258,8 +249,6 @@ struct Tables {
 };
 
 inline __u32 spread(__u32 value) { return value * 0x9e3779b1 >> 16; }
-
-inline __u32 station_slot(__u64 mac) { return spread(spread(mac) + (mac >> 32)) % kStations; }
 
 inline __u32 talker_slot(__u32 index) { return spread(index) % kTalkers; }
 

@@ -15,48 +15,72 @@ struct Wrapped {
   Header header;
   __u32 framing;
   __u32 wrapping;
+  Tour tour;
 };
 
 // A merged packet of over 64 kB states no length.
 INLINE __u16 stated_length(__u32 length) { return swapped<__u16>(length <= 0xffff ? length : 0); }
 
-INLINE bool store_header(__sk_buff* frame, Wrapped<iphdr>& all, bool wrapped) {
-  all.header.ihl = (wrapped ? sizeof all : sizeof all.header) / 4;
-  all.header.check = 0;
-  all.header.check = checksum(wrapped ? sum_of(all) : sum_of(all.header));
-  return wrapped ? store(frame, ETH_HLEN, all, BPF_F_RECOMPUTE_CSUM)
-                 : store(frame, ETH_HLEN, all.header, BPF_F_RECOMPUTE_CSUM);
+// The header, and so many bytes of what follows it.
+template <typename Header>
+INLINE bool store_wrapped(__sk_buff* frame, const Wrapped<Header>& all, __u32 bytes) {
+  const __u64 more = opaque(bytes);
+  return more <= kTourBytes && helper<BPF_FUNC_skb_store_bytes>(frame, ETH_HLEN, &all, sizeof(Header) + more,
+                                                                __u64{BPF_F_RECOMPUTE_CSUM}) == 0;
 }
 
-INLINE bool set_wrapped(__sk_buff* frame, Packet& packet, bool wrapped) {
-  const int growth = wrapped ? kWrappingBytes : -kWrappingBytes;
-  if (packet.options || !make_room(frame, growth, BPF_ADJ_ROOM_NET, kKeepOffloads)) return false;
-  packet.wrapped = wrapped;
+INLINE bool store_header(__sk_buff* frame, Wrapped<iphdr>& all, __u32 bytes) {
+  const __u64 more = opaque(bytes);
+  if (more > kTourBytes) return false;
+  all.header.ihl = (sizeof all.header + more) / 4;
+  all.header.check = 0;
+  all.header.check = checksum(
+      helper<BPF_FUNC_csum_diff, __u32>(__u64{0}, __u64{0}, &all, sizeof all.header + more, __u64{0}));
+  return store_wrapped(frame, all, bytes);
+}
+
+// Zeros if it has none.
+INLINE Tour tour_of(__sk_buff* frame, const Packet& packet) {
+  Tour tour{};
+  if (packet.has_tour)
+    load(frame, ETH_HLEN + (packet.v6 ? sizeof(ipv6hdr) : sizeof(iphdr)) + kWrappingBytes, tour);
+  return tour;
+}
+
+// Gives the packet its Wrapping in that many bytes, which may be none. One that it has already keeps its tag.
+INLINE bool set_wrapping(__sk_buff* frame, Packet& packet, __u32 bytes, const Tour& tour = {}) {
+  const int growth = bytes - packet.wrapping_bytes();
+  __u16 tag = 0;
+  if (packet.wrapped) load(frame, ETH_HLEN + sizeof(iphdr) + 2, tag);
+  if (!packet.wrapped && !packet.v6) tag = swapped<__u16>(tag_of_holder(packet.source.words[3]));
+  if (packet.options || (growth != 0 && !make_room(frame, growth, BPF_ADJ_ROOM_NET, kKeepOffloads)))
+    return false;
+  packet.wrapped = bytes != 0;
+  packet.has_tour = bytes == kTourBytes;
   packet.length += growth;
   if (packet.payload != 0) packet.payload += growth;
   if (!packet.v6) {
-    const __u32 tag = wrapped ? tag_of_holder(packet.source.words[3]) : 0;
-    Wrapped<iphdr> all{{}, swapped(kFraming4 | tag), swapped(packet.wrapping.word)};
+    const __u32 framing = bytes == kTourBytes ? kTourFraming4 : kFraming4;
+    Wrapped<iphdr> all{{}, swapped(framing | swapped(tag)), swapped(packet.wrapping.word), tour};
     if (!load(frame, ETH_HLEN, all.header)) return false;
     all.header.tot_len = stated_length(frame->len - ETH_HLEN);
-    return store_header(frame, all, wrapped);
+    return store_header(frame, all, bytes);
   }
-  Wrapped<ipv6hdr> all;
+  const __u32 framing = bytes == kTourBytes ? kTourFraming6 : kFraming6;
+  Wrapped<ipv6hdr> all{
+      {}, swapped(__u32{packet.first_header} << 24 | framing), swapped(packet.wrapping.word), tour};
   if (!load(frame, ETH_HLEN, all.header)) return false;
   all.header.payload_len = stated_length(frame->len - ETH_HLEN - sizeof all.header);
-  all.header.nexthdr = wrapped ? IPPROTO_DSTOPTS : packet.first_header;
-  all.framing = swapped(__u32{packet.first_header} << 24 | kFraming6);
-  all.wrapping = swapped(packet.wrapping.word);
-  return wrapped ? store(frame, ETH_HLEN, all, BPF_F_RECOMPUTE_CSUM)
-                 : store(frame, ETH_HLEN, all.header, BPF_F_RECOMPUTE_CSUM);
+  all.header.nexthdr = bytes != 0 ? IPPROTO_DSTOPTS : packet.first_header;
+  return store_wrapped(frame, all, bytes);
 }
 
 INLINE bool wrap(__sk_buff* frame, Packet& packet) {
-  return packet.wrapped || set_wrapped(frame, packet, true);
+  return packet.wrapped || set_wrapping(frame, packet, kWrappingBytes);
 }
 
 INLINE bool unwrap(__sk_buff* frame, Packet& packet) {
-  return !packet.wrapped || set_wrapped(frame, packet, false);
+  return !packet.wrapped || set_wrapping(frame, packet, 0);
 }
 
 }  // namespace tidemesh::bpf

@@ -54,11 +54,10 @@ void KernelForwarding::forget_prefix(const Prefix& prefix) {
 void KernelForwarding::take_over() {
   if (std::exchange(taken_over_, true)) return;
   parts_.restart_file.take_over();
-  const Gates gates = catch_up_with_last_flows();
+  parts_.exits.inherit_hints();
   parts_.filters.take_over(parts_.netlink);
   MapForwarding::take_over();
   parts_.routes.take_over();
-  keep_gates(gates);
 }
 
 void KernelForwarding::shape(const NextHop& to) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "linux/kernel/filters.hpp"
-#include "linux/kernel/flows.hpp"
+#include "linux/kernel/map_exits.hpp"
 #include "linux/kernel/map_forwarding.hpp"
 #include "linux/kernel/restart_file.hpp"
 #include "linux/kernel/routes.hpp"
@@ -10,7 +10,7 @@
 namespace tidemesh::os {
 
 // Adds what only a real router has: the kernel's own routes and queues, the filters, and the restart file.
-class KernelForwarding final : public MapForwarding, public KernelFlows {
+class KernelForwarding final : public MapForwarding {
  public:
   struct Parts {
     const Pool& pool;
@@ -20,12 +20,11 @@ class KernelForwarding final : public MapForwarding, public KernelFlows {
     Routes& routes;
     Filters& filters;
     RestartFile& restart_file;
+    MapExits& exits;
   };
 
   explicit KernelForwarding(const Parts& parts)
-      : MapForwarding(parts.pool, parts.programs, parts.next_hops),
-        KernelFlows(parts.programs, parts.restart_file.found()),
-        parts_(parts) {
+      : MapForwarding(parts.pool, parts.programs, parts.next_hops), parts_(parts) {
     parts_.netlink.show_done_in(&parts_.programs.tables().done_batch);
     parts_.next_hops.presume(parts_.restart_file.take_addresses());
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "linux/kernel/forwarding.hpp"
+#include "linux/kernel/hub_socket.hpp"
 
 namespace tidemesh::os {
 
@@ -32,9 +33,9 @@ struct Kernel {
         restart_file(restart_path, netlink, pool),
         next_hops(neighbours, programs),
         routes(netlink, next_hops, pool),
-        forwarding({pool, netlink, programs, next_hops, routes, filters, restart_file}) {
-    if (border) forwarding.let_out_tracked_flows(pool);
-  }
+        hub(programs, restart_file.found().has_value()),
+        exits(programs, hub),
+        forwarding({pool, netlink, programs, next_hops, routes, filters, restart_file, exits}) {}
 
   const Pool pool;
   const std::string undo_path;
@@ -45,6 +46,8 @@ struct Kernel {
   NetlinkNeighbours neighbours{netlink};
   NextHops next_hops;
   Routes routes;
+  HubSocket hub;
+  MapExits exits;
   KernelForwarding forwarding;
 };
 

@@ -8,7 +8,7 @@ namespace tidemesh::os {
 
 // Gives the core's routes to the BPF programs, in the daemon and in the simulator. Host routes are two arrays
 // in shared memory: address to anchor, and anchor to next hop.
-class MapForwarding : public virtual Forwarding {
+class MapForwarding : public Forwarding {
  public:
   MapForwarding(const Pool& pool, Maps& maps, NextHops& next_hops)
       : pool_(pool), maps_(maps), tables_(maps.tables()), hosts_(maps.hosts()), next_hops_(next_hops) {}

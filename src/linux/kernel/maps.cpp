@@ -2,23 +2,16 @@
 
 #include <linux/bpf.h>
 
-#include <cstring>
+#include <bit>
 #include <system_error>
 
 #include "admin/management.hpp"
-#include "linux/bpf/flow_store.hpp"
-#include "linux/bpf/gate.hpp"
 
 namespace tidemesh::os {
 namespace {
 
 bpf::PrefixKey key_of(const Prefix& prefix) {
-  Writer address;
-  if (prefix.v4) address.zeros(10).u16(0xffff);
-  address.put(prefix.bytes);
-  bpf::PrefixKey key{.length = prefix.length + (prefix.v4 ? 96U : 0U)};
-  std::memcpy(&key.address, address.bytes().data(), sizeof key.address);
-  return key;
+  return {prefix.length + (prefix.v4 ? 96U : 0U), address_in_maps(prefix)};
 }
 
 bpf::Destination destination_of(const Prefix& prefix) {
@@ -37,15 +30,29 @@ void set_entry(Map& map, const void* key, std::optional<Value> value, const char
 
 }  // namespace
 
+bpf::Address address_in_maps(const Prefix& prefix) {
+  Writer bytes;
+  if (prefix.v4) bytes.zeros(10).u16(0xffff);
+  return std::bit_cast<bpf::Address>(Reader(bytes.put(prefix.bytes).bytes()).array<16>());
+}
+
+bpf::Stops stops_of(const Stops& stops) {
+  static_assert(Stops::kMost == bpf::Stops::kMost);
+  bpf::Stops coded{
+      .opens = exit_code(stops.opens), .revision = stops.revision, .alone = stops.alone ? 1U : 0U};
+  for (size_t stop = 0; stop < stops.borders.size(); ++stop)
+    coded.borders[stop] = exit_code(stops.borders[stop]) | (stop < stops.listed ? 0 : bpf::Stops::kIfUnknown);
+  return coded;
+}
+
 std::map<std::string, uint32_t> Maps::sizes(const Pool& pool, bool border) {
   std::map<std::string, uint32_t> sizes{{"hosts", pool.size() * sizeof(uint16_t) / sizeof(bpf::HostGroup)}};
   if (border) {
     sizes.insert({{"lease_ends", pool.size() / 2},
                   {"withheld", bpf::kWithheld},
-                  {"let_out_flows", bpf::kPhonesLetOut},
-                  {"few_let_out", bpf::kPhonesWithFewFlows},
-                  {"windows", bpf::kWindows},
-                  {"gates", bpf::kGates}});
+                  {"bindings", bpf::kBindings},
+                  {"clients", bpf::kClients},
+                  {"windows", bpf::kWindows}});
   }
   return sizes;
 }
@@ -63,6 +70,7 @@ Maps::Maps(const Pool& pool, bool border, const Place& place)
       bans_(place.open("bans")),
       withheld_(place.open("withheld")),
       garden_(place.open("garden")),
+      flows_{place.open("plans"), place.open("hints"), place.open("bindings"), place.open("clients")},
       tables_(tables_map_->share(sizeof(bpf::Tables))),
       hosts_(hosts_map_->share(pool.size() * sizeof(uint16_t))) {
   if (border) lease_ends_ = place.open("lease_ends")->share(pool.size() * sizeof(uint32_t));
@@ -83,7 +91,7 @@ std::map<std::string_view, uint64_t> Maps::counters() {
       "kernel_no_route",       "kernel_not_routable",       "kernel_over_pace",     "kernel_left_to_daemon",
       "guard_not_ip",          "guard_wrong_source",        "guard_not_for_phones", "guard_management",
       "guard_private_network", "guard_wrong_way_out",       "guard_over_rate",      "guard_banned",
-      "guard_isolated",        "kernel_hole_before_replay", "kernel_no_error_sent", "kernel_wrong_guess",
+      "guard_isolated",        "kernel_hole_before_replay", "kernel_no_error_sent", "kernel_wrong_exit",
       "guard_wrapped",         "guard_not_admitted",        "kernel_detour_astray", "guard_from_outside"};
   static_assert(kNames.size() == bpf::drop_kinds);
   std::map<std::string_view, uint64_t> counters{{"uplink_replies", uplink_replies()},
@@ -156,8 +164,7 @@ void Maps::set_network_exits(const mesh::NetworkExits& exits) {
   if (exits == known_network_exits_) return;
   for (const auto& [network, exit] : exits) {
     const bpf::Destination key = destination_of(network);
-    const uint32_t word = bpf::exit_code(exit.exit) | (exit.may_reset ? bpf::kKeepsConnections : 0);
-    set_entry(*network_exits_, &key, std::optional(word), "cannot give a network its exit");
+    set_entry(*network_exits_, &key, std::optional(stops_of(exit)), "cannot give a network its exit");
   }
   for (const auto& [network, exit] : std::exchange(known_network_exits_, exits)) {
     const bpf::Destination key = destination_of(network);

@@ -25,6 +25,12 @@ class Map {
   virtual bool erase(const void* key) = 0;
   // The key that follows `last`, or the first if that is null or has gone. False at the end.
   virtual bool next_key(const void* last, void* key) = 0;
+  template <typename Key>
+  std::vector<Key> keys() {
+    std::vector<Key> all;
+    for (Key key{}; next_key(all.empty() ? nullptr : &all.back(), &key);) all.push_back(key);
+    return all;
+  }
   // The first bytes of an array that is BPF_F_MMAPABLE.
   virtual std::shared_ptr<void> share(size_t bytes) = 0;
 };
@@ -43,6 +49,16 @@ class Maps {
   static std::map<std::string, uint32_t> sizes(const Pool& pool, bool border);
   Maps(const Pool& pool, bool border, const Place& place);
 
+  // Those of docs/exits.md.
+  struct Flows {
+    std::shared_ptr<Map> plans;
+    std::shared_ptr<Map> hints;
+    std::shared_ptr<Map> bindings;
+    std::shared_ptr<Map> clients;
+  };
+
+  const Flows& flows() const { return flows_; }
+  Map& network_exits() const { return *network_exits_; }
   Time now() const { return now_(); }
   bpf::Tables& tables() { return *static_cast<bpf::Tables*>(tables_.get()); }
   // One entry for each address of the pool.
@@ -87,6 +103,7 @@ class Maps {
   std::shared_ptr<Map> bans_;
   std::shared_ptr<Map> withheld_;
   std::shared_ptr<Map> garden_;
+  Flows flows_;
   std::shared_ptr<void> tables_;
   std::shared_ptr<void> hosts_;
   std::shared_ptr<void> lease_ends_;
@@ -95,6 +112,10 @@ class Maps {
   mesh::NetworkExits known_network_exits_;
   std::vector<Prefix> known_garden_;
 };
+
+bpf::Address address_in_maps(const Prefix& prefix);
+inline uint32_t exit_code(std::optional<ExitId> exit) { return exit ? bpf::kExit | *exit % bpf::kExit : 0; }
+bpf::Stops stops_of(const Stops& stops);
 
 // As the programs count them, but never 0.
 inline uint32_t second_of(Time time) { return std::max<uint32_t>(time.time_since_epoch() / 1s, 1); }

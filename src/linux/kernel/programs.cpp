@@ -111,15 +111,12 @@ Programs::Programs(const Pool& pool, bool border) : Programs(pool, border, load_
 Programs::Programs(const Pool& pool, bool border, const bpf_object* object)
     : Maps(pool, border, place_of(object)) {
   const auto map = [&](const char* name) { return keep_map(object, name); };
-  gates_ = map("gates");
   alerts_ = map("alerts");
-  shelves_ = {map("hosted_flows"), map("tcp_ends"), map("let_out_flows"), map("few_let_out")};
   windows_ = map("windows");
   const auto program = [&](const char* name) { return keep_program(object, name); };
   copy_access_ = program("copy_access");
   copy_delivered_ = program("copy_delivered");
   copy_report_ = program("copy_report");
-  edit_flows_ = program("edit_flows");
   access_in = program("access_in");
   port_in = program("port_in");
   mesh_port_in = program("mesh_port_in");

@@ -1,7 +1,5 @@
 #pragma once
 
-#include "core/flow.hpp"
-#include "linux/bpf/flow_pages.hpp"
 #include "linux/io/system.hpp"
 #include "linux/kernel/maps.hpp"
 
@@ -22,9 +20,6 @@ class Programs : public Maps {
 
   const Fd& access_filter() const { return copy_access_.fd; }
   const Fd& alerts() const { return alerts_; }
-  const Fd& gates() const { return gates_; }
-  const Fd& shelf(bpf::Shelf which) const { return shelves_.at(static_cast<size_t>(which)); }
-  const Fd& flow_editor() const { return edit_flows_.fd; }
   const Fd& delivery_filter() const { return copy_delivered_.fd; }
   const Fd& report_filter() const { return copy_report_.fd; }
   // Makes room for more of hostapd's reports, and says whether the filter has dropped any.
@@ -45,14 +40,11 @@ class Programs : public Maps {
  private:
   Programs(const Pool& pool, bool border, const bpf_object* object);
 
-  Fd gates_;
   Fd alerts_;
-  std::array<Fd, 4> shelves_;
   Fd windows_;  // only so that its memory shows among the daemon's
   Program copy_access_;
   Program copy_delivered_;
   Program copy_report_;
-  Program edit_flows_;
 };
 
 }  // namespace tidemesh::os

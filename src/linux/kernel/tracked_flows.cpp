@@ -1,6 +1,6 @@
 #include "linux/kernel/tracked_flows.hpp"
 
-#include "linux/bpf/flows.hpp"
+#include "admin/management.hpp"
 #include "linux/kernel/sysctls.hpp"
 #include "linux/kernel/tracked_entry.hpp"
 
@@ -12,12 +12,23 @@ constexpr uint32_t kHalfClosedSeconds = 7200;
 
 // The kernel tells only how many seconds an entry has left. It starts from two hours while data are
 // unacknowledged, and otherwise from `full`, which is days.
-bool is_live_tcp(const Attributes& entry, int64_t full) {
+TrackedFlow::Stage stage_of_connection(const Attributes& entry, int64_t full) {
+  using Stage = TrackedFlow::Stage;
   constexpr int64_t kWhileUnacknowledged = 7200;
-  const uint8_t state = tcp_state(entry);
+  constexpr int64_t kLongestIdle = 7440;  // RFC 5382, REQ-5
   const int64_t left = Reader(entry.bytes(CTA_TIMEOUT)).u32();
-  return state != TCP_CONNTRACK_TIME_WAIT && state != TCP_CONNTRACK_CLOSE &&
-         (left <= kWhileUnacknowledged || full - left <= bpf::FlowSet::kTcpLife);
+  switch (tcp_state(entry)) {
+    case TCP_CONNTRACK_SYN_SENT:
+      return Stage::syn_sent;
+    case TCP_CONNTRACK_SYN_RECV:
+    case TCP_CONNTRACK_SYN_SENT2:
+      return Stage::syn_answered;
+    case TCP_CONNTRACK_TIME_WAIT:
+    case TCP_CONNTRACK_CLOSE:
+      return Stage::over;
+    default:
+      return left <= kWhileUnacknowledged || full - left <= kLongestIdle ? Stage::open : Stage::over;
+  }
 }
 
 // The address in the pool that stands for the source.
@@ -29,27 +40,33 @@ std::optional<Ipv4> sender_of(const Pool& pool, const Attributes& ends) {
   return source == alike || source == stand_in_for(alike) ? std::optional(alike) : std::nullopt;
 }
 
-struct PhonesFlow {
-  Ipv4 phone;
-  uint32_t fingerprint;
-  uint16_t far_port;
-};
+// A phone's address, or a router's outbound one in IPv4.
+std::optional<Ipv4> owner_of(const Pool& pool, const Attributes& ends) {
+  const std::optional<Ipv4> phone = sender_of(pool, ends);
+  if (phone && pool.leasable(*phone)) return phone;
+  const uint32_t routers = admin::kOutboundRange.ipv4().value;
+  const Bytes source6 = ends.bytes(CTA_IP_V6_SRC);
+  const Ipv4 last{Reader(source6.empty() ? ends.bytes(CTA_IP_V4_SRC) : source6.last(4)).u32()};
+  const bool outbound = source6.empty() ? last.value >> 24 == routers >> 24
+                                        : phone == pool.gateway() && Reader(source6.last(8)).u32() != 0;
+  return outbound ? std::optional(Ipv4{routers | last.value % (1 << 24)}) : std::nullopt;
+}
 
-// If a phone sends in that direction.
-std::optional<PhonesFlow> flow_of(const Pool& pool, const Attributes& tuple) {
+// If a phone or a router sends in that direction.
+std::optional<TrackedFlow> flow_of(const Pool& pool, const Attributes& tuple) {
   const Attributes ends = tuple.nested(CTA_TUPLE_IP);
   const Attributes transport = tuple.nested(CTA_TUPLE_PROTO);
-  const std::optional<Ipv4> phone = sender_of(pool, ends);
-  if (!phone || !pool.leasable(*phone)) return std::nullopt;
-  const auto number = [&](uint16_t type) { return Reader(transport.bytes(type)).u16(); };
+  const std::optional<Ipv4> owner = owner_of(pool, ends);
+  if (!owner) return std::nullopt;
+  const auto number = [&](uint16_t type) -> uint32_t { return Reader(transport.bytes(type)).u16(); };
   const bool v6 = !ends.bytes(CTA_IP_V6_DST).empty();
   Reader peer(ends.bytes(v6 ? CTA_IP_V6_DST : CTA_IP_V4_DST));
-  if (v6) peer.take(12);
-  const uint16_t far_port = number(CTA_PROTO_DST_PORT);
-  const uint32_t own_port = number(CTA_PROTO_SRC_PORT) | number(v6 ? CTA_PROTO_ICMPV6_ID : CTA_PROTO_ICMP_ID);
   const auto protocol = transport.get<uint8_t>(CTA_PROTO_NUM);
-  return PhonesFlow{*phone, bpf::fingerprint_of(v6, protocol, peer.u32(), own_port << 16 | far_port),
-                    far_port};
+  const bool has_ports = protocol == IPPROTO_TCP || protocol == IPPROTO_UDP;
+  return TrackedFlow{*owner, v6 ? Prefix::of(Ipv6{peer.array<16>()}, 128) : Prefix::of(Ipv4{peer.u32()}, 32),
+                     protocol,
+                     has_ports ? number(CTA_PROTO_SRC_PORT) << 16 | number(CTA_PROTO_DST_PORT)
+                               : number(v6 ? CTA_PROTO_ICMPV6_ID : CTA_PROTO_ICMP_ID) * 0x10001};
 }
 
 Request request_about(uint16_t type, const nfgenmsg& header, const Attributes& entry) {
@@ -67,24 +84,28 @@ void change_entry(Netlink& netlink, const Request& request) {
 
 }  // namespace
 
-void read_tracked_flows(const Pool& pool, const std::function<void(Ipv4 phone, uint32_t fingerprint)>& each) {
+void read_tracked_flows(const Pool& pool, const Bindings::Each& each) {
   // Without it, nothing has been tracked since the machine started.
   const std::string timeout = "netfilter/nf_conntrack_tcp_timeout_established";
   if (!Sysctls::exists(timeout)) return;
   const int64_t full = std::stoll(Sysctls().read(timeout));
   const auto on_entry = [&](const nfgenmsg&, const Attributes& entry) {
-    const std::optional<PhonesFlow> flow = flow_of(pool, entry.nested(CTA_TUPLE_ORIG));
-    if (flow && (Flow{flow->fingerprint}.tcp() ? is_live_tcp(entry, full) : flow->far_port != kDns))
-      each(flow->phone, flow->fingerprint);
+    std::optional<TrackedFlow> flow = flow_of(pool, entry.nested(CTA_TUPLE_ORIG));
+    if (!flow) flow = flow_of(pool, entry.nested(CTA_TUPLE_REPLY));
+    if (!flow) return;
+    if (flow->protocol == IPPROTO_TCP) flow->stage = stage_of_connection(entry, full);
+    flow->answered = (Reader(entry.bytes(CTA_STATUS)).u32() & IPS_SEEN_REPLY) != 0;
+    each(*flow);
   };
   Netlink(0, NETLINK_NETFILTER).dump<nfgenmsg>(kGetTracked, on_entry);
 }
 
-void keep_half_closed(const Pool& pool, const IsHalfClosed& is_half_closed) {
+void keep_half_closed(const Pool& pool, const Bindings& bindings) {
   Netlink changer(0, NETLINK_NETFILTER);
   const auto is_so = [&](const Attributes& tuple) {
-    const std::optional<PhonesFlow> flow = flow_of(pool, tuple);
-    return flow && is_half_closed(flow->phone, flow->fingerprint);
+    const std::optional<TrackedFlow> flow = flow_of(pool, tuple);
+    const std::optional<bpf::Binding> binding = flow ? bindings.find(*flow) : std::nullopt;
+    return binding && binding->finished != 0 && binding->finished != bpf::kClosed;
   };
   const auto on_entry = [&](const nfgenmsg& header, const Attributes& entry) {
     if (tcp_state(entry) != TCP_CONNTRACK_TIME_WAIT) return;
@@ -94,23 +115,6 @@ void keep_half_closed(const Pool& pool, const IsHalfClosed& is_half_closed) {
     change_entry(changer, add_tcp_state(request, TCP_CONNTRACK_CLOSE_WAIT));
   };
   Netlink(0, NETLINK_NETFILTER).dump<nfgenmsg>(kGetTracked, on_entry);
-}
-
-std::vector<TcpConnection> read_handshakes(const Pool& pool, size_t most) {
-  std::vector<TcpConnection> found;
-  const auto on_entry = [&](const nfgenmsg&, const Attributes& entry) {
-    if (found.size() == most) return;
-    if (tcp_state(entry) != TCP_CONNTRACK_SYN_SENT && tcp_state(entry) != TCP_CONNTRACK_SYN_RECV) return;
-    const Attributes first = entry.nested(CTA_TUPLE_ORIG);
-    const Tuple tuple = Tuple::in(first);
-    found.push_back(
-        {sender_of(pool, first.nested(CTA_TUPLE_IP)).value_or(tuple.from), {tuple.to, tuple.ports}});
-  };
-  Request unassured(kGetTracked, NLM_F_DUMP, nfgenmsg{.nfgen_family = AF_INET});
-  unassured.number(CTA_STATUS, 0U).number(CTA_STATUS_MASK, htonl(IPS_ASSURED));
-  const int error = Netlink(0, NETLINK_NETFILTER).query<nfgenmsg>(unassured, on_entry);
-  if (error != 0 && error != EINTR) fail(error, "the kernel refused");
-  return found;
 }
 
 Servers read_servers(const Pool& pool, bool v4, const std::function<bool(const Prefix&)>& suits) {
@@ -162,12 +166,12 @@ Servers read_servers(const Pool& pool, bool v4, const std::function<bool(const P
   return servers;
 }
 
-void forget_connections(const Pool& pool, const Unwanted& unwanted) {
+void forget_connections(const Pool& pool, const Bindings& bindings, const Unwanted& unwanted) {
   const auto is_unwanted = [&](const Attributes& tuple) {
-    const std::optional<PhonesFlow> flow = flow_of(pool, tuple);
-    const auto spared = flow ? unwanted.phones.find(flow->phone) : unwanted.phones.end();
+    const std::optional<TrackedFlow> flow = flow_of(pool, tuple);
+    const auto spared = flow ? unwanted.phones.find(flow->owner) : unwanted.phones.end();
     return spared != unwanted.phones.end() &&
-           std::ranges::count(spared->second, flow.value().fingerprint) == 0;
+           std::ranges::count(spared->second, bindings.fingerprint_of(flow.value())) == 0;
   };
   std::map<Ipv4, size_t> counts;  // the pool bounds it
   Netlink deleter(0, NETLINK_NETFILTER);
@@ -182,6 +186,9 @@ void forget_connections(const Pool& pool, const Unwanted& unwanted) {
         (translated || !is_unwanted(entry.nested(CTA_TUPLE_REPLY))))
       return;
     change_entry(deleter, request_about(kDeleteTracked, header, entry));
+    // A socket's binding may have other entries, and is left to the sweep.
+    const std::optional<TrackedFlow> flow = flow_of(pool, entry.nested(CTA_TUPLE_ORIG));
+    if (flow && flow->protocol == IPPROTO_TCP) bindings.forget(*flow);
   };
   Netlink(0, NETLINK_NETFILTER).dump<nfgenmsg>(kGetTracked, on_entry);
 }

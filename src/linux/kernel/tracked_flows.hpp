@@ -4,22 +4,17 @@
 #include <map>
 #include <set>
 
-#include "core/flow.hpp"
-#include "core/settings.hpp"
+#include "linux/kernel/bindings.hpp"
 
 namespace tidemesh::os {
 
-// Each live connection of a phone's that the kernel tracks, and so may be translating, whichever daemon or
+// Each flow of a phone's or a router's that the kernel tracks, and so may be translating, whichever daemon or
 // release let it out. Throws if the kernel cannot list them.
-void read_tracked_flows(const Pool& pool, const std::function<void(Ipv4 phone, uint32_t fingerprint)>& each);
+void read_tracked_flows(const Pool& pool, const Bindings::Each& each);
 
 // Linux takes a repeated FIN for the other end's, and soon forgets the connection. This undoes that, for
 // those that are still half closed. It walks all connections, and throws if the kernel refuses.
-using IsHalfClosed = std::function<bool(Ipv4 phone, uint32_t fingerprint)>;
-void keep_half_closed(const Pool& pool, const IsHalfClosed& is_half_closed);
-
-// The connections in IPv4 that are still opening. Throws if the kernel cannot list them.
-std::vector<TcpConnection> read_handshakes(const Pool& pool, size_t most);
+void keep_half_closed(const Pool& pool, const Bindings& bindings);
 
 // Hosts that have taken a phone's TCP connection.
 struct Servers {
@@ -39,12 +34,12 @@ inline Ipv4 stand_in_for(Ipv4 phone) { return {241U << 24 | (phone.value & 0xfff
 
 struct Unwanted {
   std::set<Ipv4> public_addresses;               // to which they are translated
-  std::map<Ipv4, std::vector<uint32_t>> phones;  // in both families, but for these fingerprints
+  std::map<Ipv4, std::vector<uint64_t>> phones;  // in both families, but for these fingerprints
   std::optional<size_t> share;                   // beyond which any phone's are
 };
 
 // Has the kernel forget those connections. It walks them all, so it is not for the event loop. Throws if the
 // kernel refuses.
-void forget_connections(const Pool& pool, const Unwanted& unwanted);
+void forget_connections(const Pool& pool, const Bindings& bindings, const Unwanted& unwanted);
 
 }  // namespace tidemesh::os

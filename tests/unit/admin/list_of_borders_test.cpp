@@ -1,4 +1,3 @@
-#include "exits/outlook.hpp"
 #include "unit/admin/town.hpp"
 
 namespace tidemesh::test {
@@ -91,11 +90,9 @@ TEST_F(ListOfBorders, ADeadBorderIsListedForTenMinutesHoweverOftenOthersRestart)
 TEST_F(ListOfBorders, OneThatIsStruckOffOrReturnsWithNoUplinkNoLongerDividesTheDistrict) {
   net_.context(5).settings.translates = true;
   say(5, working);
-  exits::Outlook outlook(net_.context(3), net_[3].borders);
   const auto divided_after = [&](Duration time) {
     net_.run(time);
-    outlook.update();
-    return outlook.divided();
+    return !net_[3].borders.absent().empty();
   };
   EXPECT_FALSE(divided_after(1s));
   net_.kill(0);
@@ -143,7 +140,7 @@ class NetworksOfBorders : public ListOfBorders {
     net_.run(1s);
   }
   std::optional<ExitId> exit_at(size_t router, const Prefix& network = office()) {
-    return mesh::network_exits(net_[router].borders)[network].exit;
+    return mesh::network_exits(net_[router].borders)[network].opens;
   }
 };
 

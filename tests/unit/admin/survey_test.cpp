@@ -219,10 +219,10 @@ TEST(Trace, GoesOnToThePhonesBusiestExitThoughAnotherIsNearerAndComesBack) {
   net.run(2s);
   EXPECT_EQ(trace_from(net, 5, admin::Leg::out).hops.at(2).outcome, Hop::Outcome::leaves);
 
-  net[2].admin.views.wraps = [] { return true; };
-  net.host(2).every_phones_flows = {
-      {.exit = hardware_of(0)}, {.exit = hardware_of(9)}, {.exit = hardware_of(9)}};
-  for (Flow& flow : net.host(2).every_phones_flows) flow.fingerprint = 1;  // of IPv4
+  const ExitPlan plan{Stops{}, Stops{.borders = {hardware_of(0)}, .opens = hardware_of(0)}};
+  net[2].admin.views.plan_of = [&](Ipv4) { return &plan; };
+  for (const size_t border : {0, 9, 9})
+    net.host(2).exits.kept.push_back({.flow = {0, 1}, .exit = hardware_of(border)});
   EXPECT_EQ(trace_from(net, 5, admin::Leg::out).hops.at(7).outcome, Hop::Outcome::leaves);
   EXPECT_EQ(trace_from(net, 5, admin::Leg::back).hops.at(7).outcome, Hop::Outcome::delivers);
   net.kill(9);

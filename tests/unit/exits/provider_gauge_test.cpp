@@ -1,6 +1,10 @@
 #include <gtest/gtest.h>
 
-#include "linux/bpf/flow_store.hpp"
+#include <optional>
+#include <utility>
+
+#include "base/time.hpp"
+#include "linux/bpf/provider_gauge.hpp"
 
 namespace tidemesh::bpf {
 namespace {
@@ -16,7 +20,10 @@ class ProvidersQueue : public testing::Test {
     pass(trip);
     gauge_.on_syn_ack(now_, server, flow_);
   }
-  std::optional<Duration> wait() { return take_traffic(gauge_, 0).least_wait; }
+  std::optional<Duration> wait() {
+    const __u32 least = std::exchange(gauge_.least_wait, 0);
+    return least != 0 ? std::optional(1us * least) : std::nullopt;
+  }
 
   ProviderGauge gauge_{};
   __u64 now_ = 1;

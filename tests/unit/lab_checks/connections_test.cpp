@@ -57,18 +57,20 @@ TEST(ConnectionKept, ExcusesOnlyThirtySecondsWithNoProvider) {
   EXPECT_EQ(violations_of_a_reset(provider(10, false) + provider(40.5, true)), 0);
 }
 
-TEST(ConnectionKept, LetsAFlowMoveOnlyIfItsExitFailedAtOnceAndItHadNoAnswer) {
-  const auto violations = [](std::string_view faults, bool unanswered) {
+TEST(ConnectionKept, LetsADatagramStrayOnlyWhileItsExitIsLostAndJustAfter) {
+  const auto violations = [](std::string_view faults, Duration at) {
     Trial trial(4, faults);
     trial.stands(-10s, 0, 2);
     trial.record.connections = {{5s, Kind::opened, 0},
-                                {.t = 9s, .kind = Kind::moved, .router = 3, .unanswered = unanswered}};
+                                {.t = at, .kind = Kind::strayed, .router = 3, .silence = at - 8s}};
     return trial.violations(Check::connection_kept);
   };
-  EXPECT_EQ(violations(provider(5.5, false), true), 0);
-  EXPECT_EQ(violations(provider(5.5, false), false), 1);
-  EXPECT_EQ(violations(provider(7.5, false), true), 1);
-  EXPECT_EQ(violations("", true), 1);
+  EXPECT_EQ(violations("", 9s), 1);
+  for (const std::string& fault : {provider(8, false) + provider(20, true), split(8, 20, 0)}) {
+    EXPECT_EQ(violations(fault, 9s), 0);
+    EXPECT_EQ(violations(fault, 24500ms), 0);
+    EXPECT_EQ(violations(fault, 25500ms), 1);
+  }
 }
 
 TEST(ConnectionKept, IsBrokenByARouterThatEndsAConnectionEarly) {

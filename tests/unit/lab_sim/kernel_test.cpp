@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "linux/bpf/wrapped.hpp"
 #include "sim/table_watch.hpp"
 #include "unit/lab_world/bench.hpp"
 #include "world/datagram.hpp"
@@ -46,7 +47,6 @@ struct Rig : Kernel::Outside {
   void wake_at(Time /*time*/) override {}
   void on_socket(Port /*port*/, Bytes /*frame*/) override {}
   void on_delivered(Bytes /*frame*/) override {}
-  void on_hub_frame(Bytes /*frame*/) override {}
   void on_alerts() override {}
 
   Kernel kernel;
@@ -134,7 +134,8 @@ TEST_F(Kernels, TheLastDaemonsRoutesHoldUntilTheNextTakesOver) {
 
 TEST_F(Kernels, TheLabReadsAProbeThroughEitherWrappingInEitherFamily) {
   at(0).deliver_host(kAddress, kPhone);
-  at(0).choose_exits({.best = {kBorder, kBorder}, .wraps = true});
+  const Stops stops{.borders = {kBorder}, .opens = kBorder};
+  at(0).exits().set_plan(kAddress, ExitPlan{stops, stops});
   at(0).anchor_router(kBorder, 1);
   at(0).route_anchor(1, via(kBorder));
   at(0).number_link(1, via(1));
@@ -148,7 +149,7 @@ TEST_F(Kernels, TheLabReadsAProbeThroughEitherWrappingInEitherFamily) {
       ASSERT_EQ(wrapped.size(), plain.size() + (detoured ? 32 : 8));
       const Packet packet = parse_packet(wrapped).value();
       EXPECT_EQ(packet.wrapping.size(), 4);
-      EXPECT_EQ(Reader(packet.wrapping).u32(), bpf::kExit | kBorder);
+      EXPECT_EQ(Reader(packet.wrapping).u32(), bpf::Wrapping::of(kBorder, bpf::Purpose::last_stop, 0).word);
       EXPECT_EQ(packet.detour.size(), detoured ? 20 : 0);
       EXPECT_EQ(parse_datagram(packet).value().id.number, 3);
       EXPECT_FALSE(is_control(wrapped));

@@ -77,6 +77,7 @@ class Bench : Engine {
 
    private:
     Forwarding& forwarding() override { throw std::logic_error("a stand-in has no tables"); }
+    ExitTables& exit_tables() override { throw std::logic_error("a stand-in has no tables"); }
     void send_mesh(InterfaceId, const Ipv6&, Bytes, Urgency) override {}
     void send_access(Bytes frame) override {
       bench_.world.transmit(context_.now, index_, Port::access, frame);

@@ -1,4 +1,4 @@
-#include "core/context.hpp"
+#include "admin/admin.hpp"
 #include "unit/roaming/street.hpp"
 
 namespace tidemesh::roaming::test {
@@ -18,8 +18,8 @@ TEST_F(Newcomers, OneThatAskedBeforeItsOldLeaseWasKnownMayHaveFlows) {
     run(1s);
   }
   ASSERT_TRUE(hosts(1, caller));
-  run(3s);
-  EXPECT_EQ(Counters(posts[1].router->status().counters)["exits.inquiries"], 1);
+  // A newcomer's plan would have only the best border.
+  EXPECT_EQ(posts[1].router->admin().views.plan_of(caller.address)->at(1).borders.size(), 2);
 }
 
 }  // namespace

@@ -387,11 +387,11 @@ TEST(Codec, ARunFindsItsPlaceWhetherOrNotItsRowOvertookIt) {
   }
 }
 
-TEST(Codec, AFloodedRoamTakesUnderFourBytes) {
+TEST(Codec, AFloodedRoamTakesUnderFourBytesAndABitForTheSameBorders) {
   Replica replica;
   std::vector<Anchor> origins;
   for (Anchor origin = 1; origin < 1200; origin += 60) origins.push_back(origin);
-  EXPECT_LT(follow(replica, origins, 100'000, 1, 100'000), 4 * origins.size());
+  EXPECT_LT(follow(replica, origins, 100'000, 1, 100'000), 33 * origins.size() / 8);
 }
 
 TEST(Bits, NumbersOfEverySizeSurviveInAnyOrder) {

@@ -1,0 +1,280 @@
+#include "exits/lists.hpp"
+
+#include <utility>
+
+#include "base/chore.hpp"
+
+namespace tidemesh::exits {
+namespace {
+
+using table::ExitList;
+
+// The flood has taken a location to every router by then.
+constexpr Duration kSpread = 5s;
+// And a merge has, after which the borders have said what the list lacks.
+constexpr Duration kMerge = 10s;
+// For which a flow is owed its exit.
+constexpr Duration kLongestSplit = 35s;
+constexpr Duration kLongestBetweenAsks = 2min;
+constexpr Duration kChoreEvery = 1s;
+// The last place is kept for a border that a fault makes necessary.
+constexpr size_t kMostByChoice = ExitList::kMost - 1;
+
+bool contains(const Stops& stops, ExitId exit) { return std::ranges::count(stops.borders, exit) != 0; }
+
+void add_stop(Stops& stops, ExitId exit) {
+  if (stops.borders.size() < Stops::kMost && !contains(stops, exit)) stops.borders.push_back(exit);
+}
+
+}  // namespace
+
+Lists::Lists(Context& context, table::Table& table, mesh::Mesh& mesh, Outlook& outlook, Balancer& balancer,
+             Ipv4 outbound)
+    : context_(context),
+      table_(table),
+      mesh_(mesh),
+      outlook_(outlook),
+      borders_(outlook.borders()),
+      balancer_(balancer),
+      tables_(context.host.exit_tables()) {
+  // No location keeps the router's own list through a restart.
+  guests_[outbound].wide_until = kNever;
+  outlook.watch([this] { replan_all(); });
+  balancer.on_change = [this] { replan_all(); };
+}
+
+std::optional<Mac> Lists::phone_at(Ipv4 address) const {
+  const auto found = guests_.find(address);
+  return found != guests_.end() ? std::optional(found->second.phone) : std::nullopt;
+}
+
+const ExitPlan* Lists::plan_of(Ipv4 address) const {
+  const auto found = guests_.find(address);
+  return found != guests_.end() ? &found->second.plan : nullptr;
+}
+
+Lists::Listed* Lists::find(Guest& guest, ExitId exit) {
+  const auto found = std::ranges::find(guest.list, ExitList::name_of(exit), &Listed::name);
+  return found != guest.list.end() ? &*found : nullptr;
+}
+
+std::vector<ExitId> Lists::borders_of(const Listed& listed) const {
+  std::vector<ExitId> named;
+  for (const mesh::Borders::Entry& entry : borders_.all()) {
+    if (ExitList::name_of(entry.exit) == listed.name) named.push_back(entry.exit);
+  }
+  return named;
+}
+
+bool Lists::is_live(const Listed& listed) {
+  return std::ranges::any_of(borders_of(listed), [&](ExitId exit) {
+    return outlook_.live(exit, true) || outlook_.live(exit, false);
+  });
+}
+
+void Lists::on_arrived(Ipv4 address, Mac phone, bool newcomer) {
+  const Time now = context_.now;
+  Guest& guest = guests_[address] = {.phone = phone, .ask_at = now + kSpread};
+  const table::Location last = table_.location(address);
+  for (size_t place = 0; place < last.exits.size() && !last.retired && !newcomer; ++place) {
+    const Listed listed{last.exits[place], now + kSpread - table_.age(last), now};
+    if (!borders_of(listed).empty()) guest.list.push_back(listed);
+  }
+  // Its last router may have had to use a border before it could list it.
+  const bool in_doubt = !known_home(guest, true) || (borders_.best(false) && !known_home(guest, false)) ||
+                        outlook_.changed_at() > now - kMerge;
+  if (in_doubt && !newcomer) guest.wide_until = now + kMerge;
+  if (!newcomer && (!last.known() || guest.list.size() < last.exits.size()))
+    guest.strange_until = now + kLongestSplit;
+  // Hints from an earlier visit must not pass for this one's.
+  const auto revision = static_cast<uint32_t>(mix(context_.id.value + ++arrivals_));
+  for (Stops& stops : guest.plan) stops.revision = revision;
+  replan(address, guest);
+}
+
+void Lists::on_withdrawn(Ipv4 address) {
+  guests_.erase(address);
+  tables_.set_plan(address, std::nullopt);
+  on_departure();
+}
+
+ExitList Lists::publish(Ipv4 address) {
+  Guest& guest = guests_.at(address);
+  ExitList published;
+  for (Listed& listed : guest.list) {
+    published.push_back(listed.name);
+    if (listed.spread_at != kNever) continue;
+    listed.spread_at = context_.now + kSpread;
+    guest.replan_at = std::min(guest.replan_at, listed.spread_at);
+  }
+  return published;
+}
+
+// One that is `needed` takes the place of the oldest that is lost. If that returns with flows, it says so.
+bool Lists::add(Guest& guest, ExitId exit, bool needed) {
+  if (find(guest, exit) != nullptr) return true;
+  const auto live = [&](const Listed& listed) { return is_live(listed); };
+  if (!needed && (guest.list.size() == ExitList::kMost ||
+                  std::cmp_greater_equal(std::ranges::count_if(guest.list, live), kMostByChoice)))
+    return false;
+  if (guest.list.size() == ExitList::kMost) {
+    const auto lost = std::ranges::find_if_not(guest.list, live);
+    if (lost == guest.list.end()) return false;
+    guest.list.erase(lost);
+  }
+  const bool is_router = guest.wide_until == kNever;
+  guest.list.push_back({ExitList::name_of(exit), is_router ? Time::min() : kNever, context_.now});
+  guest.ask_at = std::min(guest.ask_at, context_.now + kSpread);
+  return true;
+}
+
+// The nearest fit border that the phone's next router would know of. A datagram flow that began by any other
+// would begin again there.
+std::optional<ExitId> Lists::known_home(Guest& guest, bool v4) const {
+  std::optional<ExitId> home;
+  const auto distance = [&](ExitId exit) {
+    return std::pair(exit != borders_.best(v4), mesh_.metric(borders_.find(exit)->anchor.value()));
+  };
+  for (const Listed& listed : guest.list) {
+    if (&listed != &guest.list.front() && listed.spread_at > context_.now) continue;
+    for (const ExitId exit : borders_of(listed)) {
+      if (outlook_.welcomes(exit, v4) && (!home || distance(exit) < distance(*home))) home = exit;
+    }
+  }
+  return home;
+}
+
+Stops Lists::stops_for(Ipv4 address, Guest& guest, bool v4) {
+  Stops stops;
+  if (const std::optional<ExitId> best = borders_.best(v4)) {
+    const ExitId home = known_home(guest, v4).value_or(*best);
+    add(guest, home, true);
+    add_stop(stops, home);
+    // A connection whose exit is not listed only waits until that says so.
+    const ExitId drawn = balancer_.draw(address, v4).value_or(*best);
+    stops.opens = add(guest, drawn, false) ? drawn : home;
+    add_stop(stops, *stops.opens);
+  }
+  std::vector<ExitId> unattended;
+  for (const Listed& listed : guest.list) {
+    for (const ExitId exit : borders_of(listed)) {
+      if (outlook_.live(exit, v4))
+        borders_.serves(exit, v4) ? add_stop(stops, exit) : unattended.push_back(exit);
+    }
+  }
+  // Their routes may be out of date, and probes have tried only the way home.
+  for (const ExitId exit : unattended) add_stop(stops, exit);
+  if (stops.borders.empty()) return stops;
+  stops.opens = stops.opens.value_or(stops.borders.front());
+  stops.listed = stops.borders.size();
+  stops.alone = outlook_.alone() && stops.borders.size() == 1 && guest.strange_until <= context_.now;
+  if (guest.wide_until <= context_.now || !unattended.empty()) return stops;
+  std::vector<std::pair<uint32_t, ExitId>> nearest;
+  for (const mesh::Borders::Entry& entry : borders_.all()) {
+    if (borders_.serves(entry.exit, v4) && outlook_.live(entry.exit, v4))
+      nearest.emplace_back(mesh_.metric(entry.anchor.value()), entry.exit);
+  }
+  std::ranges::sort(nearest);
+  for (const auto& [metric, exit] : nearest) add_stop(stops, exit);
+  return stops;
+}
+
+void Lists::replan(Ipv4 address, Guest& guest) {
+  const Time now = context_.now;
+  ExitPlan plan;
+  for (const bool v4 : {true, false}) {
+    if (!v4 && !context_.settings.pool.ipv6) continue;
+    const Stops& last = guest.plan.at(v4 ? 1 : 0);
+    Stops& stops = plan.at(v4 ? 1 : 0) = stops_for(address, guest, v4);
+    // A border that is new among the listed stops may have a flow that has moved.
+    const auto was_listed = [&](ExitId exit) {
+      return std::ranges::count(std::span(last.borders.data(), std::min(last.listed, last.borders.size())),
+                                exit) != 0;
+    };
+    const std::span listed(stops.borders.data(), std::min(stops.listed, stops.borders.size()));
+    stops.revision = last.revision + (std::ranges::all_of(listed, was_listed) ? 0 : 1);
+    if (last.borders.empty()) continue;
+    for (const ExitId exit : {last.borders.front(), last.opens.value()}) {
+      if (Listed* was_chosen = find(guest, exit)) was_chosen->chosen = now;
+    }
+  }
+  guest.replan_at = kNever;
+  for (const Time until : {guest.wide_until, guest.strange_until}) {
+    if (until > now) guest.replan_at = std::min(guest.replan_at, until);
+  }
+  for (const Listed& listed : guest.list) {
+    if (listed.spread_at > now) guest.replan_at = std::min(guest.replan_at, listed.spread_at);
+  }
+  if (std::exchange(guest.plan, plan) != plan) tables_.set_plan(address, plan);
+}
+
+void Lists::replan_all() {
+  for (auto& [address, guest] : guests_) replan(address, guest);
+}
+
+// The location is the same sighting, so it outbids no roam.
+void Lists::on_message(RouterId from, const Unlisted& report) {
+  const ExitId exit = from.hardware();
+  if (borders_.find(exit) == nullptr) return;
+  for (const Ipv4 address : report.phones) {
+    const auto found = guests_.find(address);
+    if (found == guests_.end() || !context_.settings.pool.leasable(address) ||
+        !add(found->second, exit, true))
+      continue;
+    replan(address, found->second);
+    const table::Location location = table_.location(address);
+    if (!location.known() || location.anchor != kSelf || location.exits.has(ExitList::name_of(exit)))
+      continue;
+    context_.count("exits.lists_republished");
+    table_.publish_location(address, location.version, context_.settings.lease, location.phone,
+                            publish(address));
+  }
+}
+
+// A list with a border too many is still right, so the others hear of this with the next location.
+void Lists::on_message(RouterId from, const Idle& answer) {
+  const Time asked = context_.started + answer.asked;
+  for (const Ipv4 address : answer.phones) {
+    const auto found = guests_.find(address);
+    if (found == guests_.end()) continue;
+    Guest& guest = found->second;
+    replan(address, guest);
+    const Listed* listed = find(guest, from.hardware());
+    if (listed == nullptr || listed->chosen > asked - kSpread) continue;
+    guest.list.erase(guest.list.begin() + (listed - guest.list.data()));
+    replan(address, guest);
+  }
+}
+
+void Lists::poll() {
+  if (!take_chore(context_.now, chore_at_, kChoreEvery)) return;
+  for (auto& [address, guest] : guests_) {
+    if (guest.replan_at <= context_.now) replan(address, guest);
+  }
+  ask_idle_borders();
+}
+
+void Lists::ask_idle_borders() {
+  const Time now = context_.now;
+  std::map<ExitId, std::vector<Ipv4>> questions;
+  for (auto& [address, guest] : guests_) {
+    if (guest.list.size() < 2 || guest.ask_at > now) continue;
+    guest.asked_after = std::clamp(2 * guest.asked_after, 2 * kSpread, kLongestBetweenAsks);
+    guest.ask_at = now + guest.asked_after;
+    replan(address, guest);
+    for (const Listed& listed : guest.list) {
+      const std::vector<ExitId> named = borders_of(listed);
+      if (named.size() == 1 && listed.chosen <= now - kSpread) questions[named.front()].push_back(address);
+    }
+  }
+  for (const auto& [exit, phones] : questions) {
+    const std::optional<Anchor> border = borders_.find(exit)->anchor;
+    if (!border) continue;
+    in_runs(phones, kMostAddresses, [&](std::vector<Ipv4> some) {
+      const AskIdle question{now - context_.started, std::move(some)};
+      border == kSelf ? ask_self(question) : mesh_.send_routed(*border, encode(question));
+    });
+  }
+}
+
+}  // namespace tidemesh::exits

@@ -1,0 +1,82 @@
+#pragma once
+
+#include "exits/balancer.hpp"
+#include "exits/messages.hpp"
+#include "exits/outlook.hpp"
+#include "table/table.hpp"
+
+namespace tidemesh::exits {
+
+// Keeps the list of borders of each phone at this router, and turns it into the kernel's plan for the phone's
+// packets (docs/exits.md).
+class Lists {
+ public:
+  using Message = std::variant<Unlisted, Idle>;
+
+  // The router's own flows come from `outbound`.
+  Lists(Context& context, table::Table& table, mesh::Mesh& mesh, Outlook& outlook, Balancer& balancer,
+        Ipv4 outbound);
+
+  // Before the phone is delivered to. A `newcomer` has had no flows from that address.
+  void on_arrived(Ipv4 address, Mac phone, bool newcomer);
+  void on_withdrawn(Ipv4 address);
+  // For a location that is about to be published.
+  table::ExitList publish(Ipv4 address);
+
+  void on_message(RouterId from, const Unlisted& report);
+  void on_message(RouterId from, const Idle& answer);
+  // Needs no wake-up of its own.
+  void poll();
+
+  bool hosts(Ipv4 address) const { return guests_.contains(address); }
+  std::optional<Mac> phone_at(Ipv4 address) const;
+  // Null unless it is hosted.
+  const ExitPlan* plan_of(Ipv4 address) const;
+
+  std::function<void()> on_departure = [] {};
+  // For this border's own answer, which no route carries.
+  std::function<void(const AskIdle&)> ask_self = [](const AskIdle&) {};
+
+ private:
+  using Name = table::ExitList::Name;
+
+  struct Listed {
+    Name name = 0;
+    Time spread_at = kNever;  // when every router must have heard that it is listed
+    Time chosen;              // when it last took new flows
+  };
+
+  struct Guest {
+    Mac phone;
+    boost::container::static_vector<Listed, table::ExitList::kMost> list;
+    Time wide_until = Time::min();     // its list may lack a border, so tours take in the nearest too
+    Time strange_until = Time::min();  // it may have flows by a border that nobody here has heard of
+    Time replan_at = kNever;
+    Time ask_at;
+    Duration asked_after{};
+    ExitPlan plan;
+  };
+
+  static Listed* find(Guest& guest, ExitId exit);
+  std::vector<ExitId> borders_of(const Listed& listed) const;
+  bool is_live(const Listed& listed);
+  bool add(Guest& guest, ExitId exit, bool needed);
+  std::optional<ExitId> known_home(Guest& guest, bool v4) const;
+  Stops stops_for(Ipv4 address, Guest& guest, bool v4);
+  void replan(Ipv4 address, Guest& guest);
+  void replan_all();
+  void ask_idle_borders();
+
+  Context& context_;
+  table::Table& table_;
+  mesh::Mesh& mesh_;
+  Outlook& outlook_;
+  const mesh::Borders& borders_;
+  const Balancer& balancer_;
+  ExitTables& tables_;
+  std::map<Ipv4, Guest> guests_;  // the phones that are delivered to, and this router
+  uint64_t arrivals_ = 0;
+  Time chore_at_;
+};
+
+}  // namespace tidemesh::exits

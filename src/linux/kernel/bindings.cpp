@@ -1,0 +1,169 @@
+#include "linux/kernel/bindings.hpp"
+
+#include <linux/bpf.h>
+#include <netinet/in.h>
+
+#include <algorithm>
+
+namespace tidemesh::os {
+namespace {
+
+using Binding = bpf::Binding;
+using Stage = TrackedFlow::Stage;
+
+constexpr Duration kSweepEvery = 2s;
+// So a large table takes only a part of a processor.
+constexpr int kRestPerWork = 30;
+// A packet reaches connection tracking a moment after the programs have dated it.
+constexpr Duration kMargin = 1s;
+constexpr Duration kLongAgo = 1h;
+constexpr uint16_t kDns = 53;
+
+auto order_of(const Binding::Key& key) { return std::pair(key.owner, key.fingerprint); }
+
+Binding::State state_at(Stage stage) {
+  if (stage == Stage::syn_sent) return Binding::syn_sent;
+  return stage == Stage::syn_answered ? Binding::unsure : Binding::open;
+}
+
+}  // namespace
+
+Duration since(uint32_t beat, Time now) {
+  const auto beats = static_cast<int32_t>(beat_before(now, 0s) - beat);
+  return std::chrono::duration_cast<Duration>(1ns * (int64_t{std::max(beats, 0)} << bpf::kBeatShift));
+}
+
+// The programs' clock is coarser and so a little behind. To them a later beat would seem years old.
+uint32_t beat_before(Time now, Duration ago) {
+  constexpr Duration kCoarsestTick = 10ms;
+  return bpf::beat_of((now - kCoarsestTick - std::min<Duration>(ago, 24h)).time_since_epoch() / 1ns);
+}
+
+uint64_t Bindings::fingerprint_of(const TrackedFlow& flow) const {
+  const bpf::Destination key{bpf::kDestinationBits, flow.peer.v4 ? 0U : 1U, address_in_maps(flow.peer)};
+  bpf::Stops stops{};
+  const bool by_peer = flow.protocol == IPPROTO_TCP || maps_.network_exits().read(&key, &stops);
+  const auto bytes = std::bit_cast<std::array<uint8_t, 16>>(key.address);
+  Reader halves(bytes);
+  const uint64_t high = halves.u64();
+  return bpf::fingerprint_of(!flow.peer.v4, flow.protocol, by_peer ? bpf::peer_of(high, halves.u64()) : 0,
+                             flow.ports);
+}
+
+std::optional<Binding> Bindings::find(const TrackedFlow& flow) const {
+  const Binding::Key key{fingerprint_of(flow), flow.owner.value};
+  Binding binding{};
+  return maps_.flows().bindings->read(&key, &binding) ? std::optional(binding) : std::nullopt;
+}
+
+void Bindings::forget(const TrackedFlow& connection) const {
+  const Binding::Key key{fingerprint_of(connection), connection.owner.value};
+  maps_.flows().bindings->erase(&key);
+}
+
+std::vector<Bindings::Entry> Bindings::of(const std::function<bool(Ipv4 owner)>& wanted) const {
+  std::vector<Entry> entries;
+  for (const Binding::Key& key : maps_.flows().bindings->keys<Binding::Key>()) {
+    Binding binding{};
+    if (wanted({static_cast<uint32_t>(key.owner)}) && maps_.flows().bindings->read(&key, &binding))
+      entries.push_back({key, binding});
+  }
+  return entries;
+}
+
+std::optional<Duration> Bindings::idle(Ipv4 owner) const {
+  uint32_t used = 0;
+  return maps_.flows().clients->read(&owner, &used) ? std::optional(since(used, maps_.now())) : std::nullopt;
+}
+
+bool Bindings::sweep_is_due() const { return maps_.now() >= next_sweep_.load() || (in_charge() && !swept()); }
+
+// The last daemon's programs know how old a flow is. One that they have lost began after the last sweep.
+void Bindings::add(const Binding::Key& key, const TrackedFlow& flow) {
+  union {
+    Binding::Key key;
+    Binding binding;
+  } content{key};
+  bpf::Question question{bpf::Question::binding};
+  if (in_charge() || !hub_.ask(question, std::as_writable_bytes(std::span(&content, 1))) ||
+      question.kind != bpf::Question::found) {
+    if (flow.protocol == IPPROTO_UDP && flow.ports % 0x10000 == kDns) return;
+    const Time now = maps_.now();
+    content.binding = {.born = beat_before(now, now - std::max(last_sweep_, now - kLongAgo)),
+                       .used = beat_before(now, 0s),
+                       .state = state_at(flow.stage),
+                       .answered = flow.answered};
+  }
+  maps_.flows().bindings->put(&key, &content.binding, BPF_NOEXIST);
+}
+
+void Bindings::sweep(const std::function<void(const Each&)>& list) {
+  const Time began = maps_.now();
+  const bool whole = in_charge();
+  Map& bindings = *maps_.flows().bindings;
+  std::vector<Binding::Key> keys = bindings.keys<Binding::Key>();
+  std::ranges::sort(keys, {}, order_of);
+  std::vector<bool> tracked(keys.size());
+  std::vector<Ipv4> owners;
+  const auto on_flow = [&](const TrackedFlow& flow) {
+    const Binding::Key key{fingerprint_of(flow), flow.owner.value};
+    const auto found = std::ranges::lower_bound(keys, order_of(key), {}, order_of);
+    const bool known = found != keys.end() && order_of(*found) == order_of(key);
+    if (flow.stage != Stage::over && (known || flow.ports % 0x10000 != kDns)) owners.push_back(flow.owner);
+    if (!known) return add(key, flow);
+    tracked[found - keys.begin()] = true;
+    // The last programs have seen more of it since it was copied.
+    if (Binding binding{}; !swept() && bindings.read(&key, &binding) && binding.state != Binding::marked) {
+      if (flow.stage > Stage::syn_answered || binding.state == Binding::syn_sent)
+        binding.state = state_at(flow.stage);
+      binding.answered |= flow.answered ? 1 : 0;
+      bindings.put(&key, &binding, BPF_EXIST);
+    }
+  };
+  // If connection tracking cannot be read, the programs' own entries are all that there will be.
+  const auto finish = [&] {
+    if (whole) publish(maps_.tables().steering.swept, 1);
+    last_sweep_ = began;
+    next_sweep_ = began + std::max(kSweepEvery, kRestPerWork * (maps_.now() - began));
+  };
+  try {
+    list(on_flow);
+  } catch (...) {
+    finish();
+    throw;
+  }
+  for (size_t place = 0; place < keys.size(); ++place) {
+    Binding binding{};
+    if (tracked[place] || !bindings.read(&keys[place], &binding)) continue;
+    // A datagram is tracked anew as it leaves, but a segment of a forgotten connection is dropped.
+    const uint32_t last = (keys[place].fingerprint & bpf::kFlowIsTcp) != 0 ? binding.born : binding.used;
+    if (since(last, began) > kMargin) bindings.erase(&keys[place]);
+  }
+  keep_clients(std::move(owners), began);
+  finish();
+}
+
+// `owners` has one for each flow.
+void Bindings::keep_clients(std::vector<Ipv4> owners, Time began) {
+  const auto is_phone = [&](Ipv4 owner) { return owner.value - maps_.tables().pool < maps_.tables().size; };
+  flows_ = std::ranges::count_if(owners, is_phone);
+  std::ranges::sort(owners);
+  owners.erase(std::unique(owners.begin(), owners.end()), owners.end());
+  phones_ = std::ranges::count_if(owners, is_phone);
+  Map& clients = *maps_.flows().clients;
+  std::vector<Ipv4> known = clients.keys<Ipv4>();
+  std::ranges::sort(known);
+  const uint32_t now = beat_before(began, 0s);
+  for (const Ipv4 owner : owners) {
+    if (!std::ranges::binary_search(known, owner) && clients.put(&owner, &now, BPF_NOEXIST) == 0)
+      maps_.tables().steering.new_clients.add(owner.value);
+  }
+  for (const Ipv4 owner : known) {
+    // The programs date a client only once a second.
+    if (uint32_t used = 0; !std::ranges::binary_search(owners, owner) && clients.read(&owner, &used) &&
+                           since(used, began) > 2 * kMargin)
+      clients.erase(&owner);
+  }
+}
+
+}  // namespace tidemesh::os

@@ -1,0 +1,69 @@
+#pragma once
+
+#include "linux/kernel/hub.hpp"
+#include "linux/kernel/maps.hpp"
+
+namespace tidemesh::os {
+
+// An entry of connection tracking, as its phone's packets have it.
+struct TrackedFlow {
+  enum class Stage : uint8_t {
+    syn_sent,
+    syn_answered,
+    open,
+    over,  // it has closed, or has been idle for hours
+  };
+
+  Ipv4 owner;
+  Prefix peer;
+  uint8_t protocol = 0;
+  uint32_t ports = 0;  // the phone's, or a ping's identifier, above the peer's
+  Stage stage = Stage::open;
+  bool answered = false;
+};
+
+// A border's table of flows, which the programs add to and only a sweep clears. It makes no system call, so
+// the simulator runs it too. Another thread may call all but sweep_is_due().
+class Bindings {
+ public:
+  using Each = std::function<void(const TrackedFlow&)>;
+  struct Entry {
+    bpf::Binding::Key key;
+    bpf::Binding binding;
+  };
+
+  Bindings(Maps& maps, Hub& hub) : maps_(maps), hub_(hub) {}
+
+  // Makes the table match connection tracking, which `list` walks.
+  void sweep(const std::function<void(const Each&)>& list);
+  bool sweep_is_due() const;
+  // One has begun since these programs took over.
+  bool swept() const { return std::atomic_ref(maps_.tables().steering.swept) != 0; }
+
+  uint64_t fingerprint_of(const TrackedFlow& flow) const;
+  std::optional<bpf::Binding> find(const TrackedFlow& flow) const;
+  // Connection tracking has been made to.
+  void forget(const TrackedFlow& connection) const;
+  std::vector<Entry> of(const std::function<bool(Ipv4 owner)>& wanted) const;
+  // How long ago a packet of any of its flows passed, if it has flows.
+  std::optional<Duration> idle(Ipv4 owner) const;
+  Carried carried() const { return {phones_, flows_}; }
+
+ private:
+  bool in_charge() const { return std::atomic_ref(maps_.tables().in_charge) != 0; }
+  void add(const bpf::Binding::Key& key, const TrackedFlow& flow);
+  void keep_clients(std::vector<Ipv4> owners, Time began);
+
+  Maps& maps_;
+  Hub& hub_;
+  Time last_sweep_ = Time::min();
+  std::atomic<Time> next_sweep_ = Time::min();
+  std::atomic<uint32_t> phones_ = 0;
+  std::atomic<uint32_t> flows_ = 0;
+};
+
+// These turn the programs' beats into times and back.
+Duration since(uint32_t beat, Time now);
+uint32_t beat_before(Time now, Duration ago);
+
+}  // namespace tidemesh::os

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "core/exit_tables.hpp"
+
+namespace tidemesh {
+
+// A kernel through which no packet passes. A test overrides what it watches.
+class IdleExits : public ExitTables {
+ public:
+  void set_outlook(const ExitOutlook&) override {}
+  void set_plan(Ipv4, const std::optional<ExitPlan>&) override {}
+  void probe(ExitId, std::optional<ExitId>) override {}
+  std::vector<ExitId> take_answers_to_probes() override { return {}; }
+  std::vector<Hint> hints() override { return kept; }
+  std::optional<Hint> hint(Ipv4, Fingerprint) override { return std::nullopt; }
+  void keep(const Hint&) override {}
+  void forget(const Hint&) override {}
+  void prod(const Hint&) override {}
+  uint32_t refusals() override { return 0; }
+  uint32_t connections_opened() override { return 0; }
+  bool knows_its_clients() override { return true; }
+  bool has_client(Ipv4) override { return false; }
+  std::vector<Ipv4> clients() override { return {}; }
+  std::vector<Ipv4> take_new_clients() override { return {}; }
+  Carried carried() override { return {}; }
+  ProviderTraffic take_provider_traffic() override { return {}; }
+
+  std::vector<Hint> kept;
+};
+
+}  // namespace tidemesh
