@@ -132,11 +132,29 @@ void Advertiser::on_hosting_changed(Mac mac) {
   schedule(mac, *phone, 0s);
 }
 
+std::optional<Ipv6> Advertiser::address_to_hand_over(Mac mac) const {
+  const auto found = phones_.find(mac);
+  if (found == phones_.end() || authority_.use(mac).ipv4) return std::nullopt;
+  return found->second.link_local ? found->second.link_local : found->second.handed_over;
+}
+
+void Advertiser::on_handed_over(Mac mac, const Ipv6& address) {
+  if (!link_local(address) || !authority_.hosted(mac)) return;
+  const bool welcomed = phones_.contains(mac);
+  Phone* phone = track(mac, true);
+  if (!phone) return;
+  phone->handed_over = address;
+  // on_hosting_changed() says when its prefix is sure.
+  if (!welcomed) schedule(mac, *phone, kRenumbering);
+}
+
 void Advertiser::probe(Mac mac) {
   // A phone that has only just roamed here has shown no address to solicit.
   const auto found = phones_.find(mac);
   const auto target = found == phones_.end() ? std::nullopt : found->second.link_local;
   context_.host.send_access(target ? neighbour_solicitation(mac, *target) : echo_request(mac));
+  const auto handed_over = found == phones_.end() || target ? std::nullopt : found->second.handed_over;
+  if (handed_over) context_.host.send_access(neighbour_solicitation(mac, *handed_over));
 }
 
 // A phone answers a global address from its prefix if it has one, and otherwise shows that it needs one. It

@@ -30,6 +30,10 @@ class Advertiser {
   void on_barred(Mac phone, Ipv4 address);
   void on_granted(Mac phone, Ipv4 address, Seconds lease);
   void on_hosting_changed(Mac phone);
+  // A dozing phone may ignore every multicast, and answer only a solicitation for its own address. One with
+  // only IPv6 keeps its lease by that, so its next router is told the address.
+  std::optional<Ipv6> address_to_hand_over(Mac phone) const;
+  void on_handed_over(Mac phone, const Ipv6& address);
   // Asks the phone whether it is here.
   void probe(Mac phone);
   // Asks it which prefix it has, if any.
@@ -40,6 +44,7 @@ class Advertiser {
 
   struct Phone {
     std::optional<Ipv6> link_local;
+    std::optional<Ipv6> handed_over;  // by its last router, and perhaps out of date
     std::optional<Ipv4> advertised;
     Ipv4 granted;  // by this router, until `granted_until`
     Time granted_at;

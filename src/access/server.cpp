@@ -75,6 +75,20 @@ class Server::Parts {
   Guard& guard() { return guard_; }
   Associations& associations() { return associations_; }
 
+  std::optional<Peers> peers_of(Mac phone) const {
+    std::optional<Peers> peers = associations_.peers_of(phone);
+    const auto link_local = advertiser_ ? advertiser_->address_to_hand_over(phone) : std::nullopt;
+    if (!link_local) return peers;
+    if (!peers) peers = Peers{phone};
+    peers->link_local = Prefix::of(*link_local, 128);
+    return peers;
+  }
+
+  void on_peers(const Peers& peers) {
+    associations_.on_peers(peers);
+    if (advertiser_ && peers.link_local) advertiser_->on_handed_over(peers.phone, {peers.link_local->bytes});
+  }
+
   void ask(Mac phone, Ipv4 address) {
     context_.host.send_access(arp_request(pool().gateway(), phone, address));
     if (advertiser_) advertiser_->probe(phone);
@@ -155,8 +169,8 @@ void Server::on_renewed_elsewhere(Mac phone, Ipv4 address) {
   parts_->guard().on_renewed_elsewhere(phone, address);
 }
 void Server::on_station(Mac phone, StationEvent event) { parts_->associations().on_station(phone, event); }
-std::optional<Peers> Server::peers_of(Mac phone) const { return parts_->associations().peers_of(phone); }
-void Server::on_message(RouterId /*from*/, const Peers& peers) { parts_->associations().on_peers(peers); }
+std::optional<Peers> Server::peers_of(Mac phone) const { return parts_->peers_of(phone); }
+void Server::on_message(RouterId /*from*/, const Peers& peers) { parts_->on_peers(peers); }
 
 bool Server::unlisted(Mac phone) const { return parts_->associations().omits(phone); }
 

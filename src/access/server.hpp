@@ -18,13 +18,15 @@ enum class Sighting : uint8_t {
 // What it did so by.
 enum class Medium : uint8_t { link, dhcp, ipv4, ipv6 };
 
-// From a phone's old router to its new one: the other phones that it has lately asked for by ARP.
+// From a phone's old router to its new one: the other phones that it has lately asked for by ARP, and if
+// it seems to have only IPv6, where to solicit it.
 struct Peers {
   static constexpr Topic kTopic = Topic::peers;
   Mac phone;
   std::vector<Ipv4> addresses;
   Duration ago{};  // since it last asked for one
-  auto fields() { return std::tie(phone, addresses, ago); }
+  std::optional<Prefix> link_local{};
+  auto fields() { return std::tie(phone, addresses, ago, link_local); }
 };
 
 // The access side's protocols: DHCP, ARP and neighbour discovery. It decides nothing about leases.

@@ -36,6 +36,7 @@ class Street : public testing::Test {
     uint32_t mask = 0;  // in the last of them
     Seconds leased{};   // likewise
     std::function<void()> on_ipv6_probe;
+    bool ignores_pings = false;  // to all nodes
   };
 
   class Post : public IdleHost, TableFile {
@@ -288,7 +289,8 @@ class Street : public testing::Test {
         to.promised = std::max(to.promised, Seconds(field(option + 4, 4)));
       }
     }
-    if (type == 0x86dd && (field(54, 1) == 128 || field(54, 1) == 135) && to.on_ipv6_probe)
+    if (type == 0x86dd && ((field(54, 1) == 128 && !to.ignores_pings) || field(54, 1) == 135) &&
+        to.on_ipv6_probe)
       to.on_ipv6_probe();
     if (type == 0x0806 && field(20, 2) == 1 && field(38, 4) == to.address.value && to.awake)
       to.dozes > 0s ? later(to.dozes, [this, &to] { answer(to); }) : answer(to);

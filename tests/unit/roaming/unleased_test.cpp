@@ -30,6 +30,42 @@ TEST_F(Unleased, APhoneOnCreditIsAskedUntilItClaimsItsPrefix) {
   EXPECT_TRUE(run_until(15s, [&] { return holds(guest); }));
 }
 
+// It has only IPv6, and answers nothing but a solicitation for its own address.
+struct Dozing : Unleased {
+  Dozing() {
+    answer_over_ipv6(guest, 0);
+    send(guest, ping6(guest.mac, address6(9)));
+    EXPECT_TRUE(run_until(15s, [&] { return holds(guest); }));
+    run(5s);
+    send(guest, answer_solicitation(guest.mac));
+    guest.ignores_pings = true;
+    tick = 10ms;
+  }
+  bool keeps_its_lease() {
+    return !run_until(150s, [&] { return !holds(guest); });
+  }
+
+  Phone& guest = stranger(1, address(9));
+};
+
+TEST_F(Dozing, APhoneKeepsItsPrefixAfterSilentRoams) {
+  for (const size_t router : {1, 2}) {
+    roam(guest, router);
+    run(2s);
+  }
+  EXPECT_TRUE(keeps_its_lease());
+}
+
+using DozingExpectedToFail = Dozing;
+
+// Only that daemon knew the address.
+TEST_F(DozingExpectedToFail, APhoneKeepsItsPrefixThroughItsRoutersRestart) {
+  start(0);
+  tell(0, guest, StationEvent::listed);
+  run(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_its_lease()), "keeps_its_lease");
+}
+
 TEST_F(Unleased, OneThatHasTurnedIpv4OffClaimsThePrefixThatItGoesOnUsing) {
   Phone& guest = join(1, address(9), 0);
   answer_over_ipv6(guest, 0);
