@@ -17,7 +17,7 @@ constexpr size_t kMaxStations = 8192;
 constexpr Duration kClockSkew = 750ms;
 // A clock lags by the quickest delivery that it has had, so the stalls that swell a timeout do not add to it.
 constexpr Duration kLongestClockLag = 1s;
-// A phone's time to answer, unless it has only just come.
+// A phone's time to answer, unless it has only just come, or only a list shows it.
 constexpr Duration kLongWait = 2s;
 // An access point's list gives the time of an association in whole seconds.
 constexpr Duration kListError = 1s;
@@ -427,8 +427,8 @@ void Presence::ask(Station& station, Verdict verdict, const Located& located) {
   const Time since = std::min(station.doubted_since, context_.now);
   const bool plain = verdict == Verdict::yield &&
                      where.last_seen_by() < table_.clock().time_of(located.version) - kClockSkew;
-  const bool just_come = std::max(where.arrived, where.associated) > since - kLongWait;
-  const Time until = since + (plain ? kShortWait : just_come ? kAnswerWait : kLongWait);
+  const bool hurried = where.arrived > since - kLongWait || where.heard < where.listed_by;
+  const Time until = since + (plain ? kShortWait : hurried ? kAnswerWait : kLongWait);
   if (std::exchange(station.doubted_since, since) == kNever) probes_.keep_up(station, until);
   const bool unsure = verdict == Verdict::ask;
   if (unsure && in_reach(located) && !Datings::is_tie(station, located))

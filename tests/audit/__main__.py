@@ -1,5 +1,4 @@
-"""Checks tidemesh's promises from outside. Exit status: 0 held, 1 broken, 3 void (the machine was slow), 4
-broken only by a known issue."""
+"""Checks tidemesh's promises from outside. Exit status: 0 held, 1 broken, 3 void (the machine was slow)."""
 
 import argparse
 import gc
@@ -9,7 +8,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from .batch import BROKEN, CLOSING_LINES, HELD, KNOWN, VOID, run_seeds
+from .batch import BROKEN, CLOSING_LINES, HELD, VOID, run_seeds
 from .checks import judge
 from .history import read_lab_run
 from .lateness import is_void, stalls
@@ -86,8 +85,7 @@ def main() -> int:
     delays = (f"the machine delayed phones by {record.lag_s:.2f} s at most, "
               f"and paused a daemon {stalls(record)} times")
     reasons = "; ".join([delays, *findings] if void else [*findings, delays])
-    word, status = (("void", VOID) if void else ("broken", BROKEN) if verdict.unexpected()
-                    else ("known", KNOWN) if findings else ("held", HELD))
+    word, status = ("void", VOID) if void else ("broken", BROKEN) if findings else ("held", HELD)
     print("", *verdict.firsts()[:CLOSING_LINES - 1], f"{word}: {reasons}", sep="\n")
     return status
 

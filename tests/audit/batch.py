@@ -7,7 +7,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 
-HELD, BROKEN, VOID, KNOWN = 0, 1, 3, 4
+HELD, BROKEN, VOID = 0, 1, 3
 CLOSING_LINES = 5  # of a run's output, which say why it failed
 
 
@@ -22,7 +22,7 @@ def _run(seed: int, folder: Path, words: list[str]) -> tuple[str, str]:
     if (verdict, status) == ("held", HELD):
         shutil.rmtree(folder)
         return verdict, f"seed {seed} {last}"
-    return verdict if verdict in ("broken", "void", "known") else "failed", f"seed {seed} {last} ({folder})"
+    return verdict if verdict in ("broken", "void") else "failed", f"seed {seed} {last} ({folder})"
 
 
 def run_seeds(seeds: range, jobs: int, folder: Path, words: list[str]) -> int:
@@ -33,6 +33,6 @@ def run_seeds(seeds: range, jobs: int, folder: Path, words: list[str]) -> int:
             verdicts[verdict] += 1
             print(line, flush=True)
     print(", ".join(f"{count} {verdict}" for verdict, count in verdicts.most_common()))
-    if verdicts.keys() - {"held", "void", "known"}:
+    if verdicts.keys() - {"held", "void"}:
         return BROKEN
-    return VOID if verdicts["void"] else KNOWN if verdicts["known"] else HELD
+    return VOID if verdicts["void"] else HELD

@@ -27,4 +27,4 @@ def is_void(record: Record, verdict: Verdict) -> bool:
     """The machine was late, and that may explain whatever broke."""
     return (record.lag_s > MAX_LAG_S or stalls(record) > MAX_STALLS) and all(
         check in DEADLINES and verdict.overdue_s(check) <= MOST_LATENESS_S + record.lag_s
-        for check in verdict.unexpected())
+        for check in verdict.broken)

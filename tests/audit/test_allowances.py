@@ -314,11 +314,15 @@ def test_only_a_fault_on_its_path_gives_a_lease_more_time(cut: tuple[int, int]) 
     assert fails("lease_known.in_table", record) == (cut == (3, 4))
 
 
-def test_a_sleeper_is_owed_its_packets_after_its_routers_restart() -> None:
+@pytest.mark.parametrize("came, t, excused", [(9.1, 26, True), (8.9, 26, False), (9.1, 28, False)])
+def test_a_sleeper_whose_visits_no_list_can_order_waits_for_its_recall(came: float, t: int,
+                                                                       excused: bool) -> None:
     record = correct()
-    record.kinds = ["Sleeper", "Phone", "Phone", "Phone"]
-    record.probes = [probe(25, INTERNET, 0, 0, 1, False)]
-    assert fails("roam_reached.probe", record)
+    record.kinds = ["Phone", "Sleeper", "Phone", "Phone"]
+    record.faults += [Fault(16, "kill", 11), Fault(17, "start", 11)]
+    seen(Sight(came, 1, "associated", 10), Sight(10.9, 1, "left", 10))(record)
+    record.probes = [probe(t, INTERNET, 1, 0, 11, False)]
+    assert fails("roam_reached.probe", record) != excused
 
 
 @pytest.mark.parametrize("jammed, lost", itertools.product([False, True], [2, 3]))

@@ -10,9 +10,9 @@ import pytest
 
 from rig.void import void
 
-from .batch import CLOSING_LINES, HELD, KNOWN, VOID
+from .batch import CLOSING_LINES, HELD, VOID
 from .record import Loop, Record
-from .samples import B, correct, walk_in_after_a_release
+from .samples import B, correct
 
 # The checks of flows excuse no known issue, so the run with NAT has only acts that meet none.
 SHORT_RUNS = {"routed": "--acts clash crash blackout",
@@ -27,8 +27,6 @@ def audit(*words: str | Path) -> None:
     closing = done.stdout.rpartition("\n\n")[2].splitlines()[-CLOSING_LINES:]
     if done.returncode == VOID:
         void(closing[-1].removeprefix("void: "))
-    if done.returncode == KNOWN:
-        pytest.xfail(closing[-1])
     if done.returncode != HELD:
         pytest.fail("\n".join(closing[-1:] + closing[:-1]) or f"the audit ended with status {done.returncode}")
 
@@ -57,15 +55,6 @@ def test_a_failure_says_which_promise_broke_and_how(tmp_path: Path) -> None:
     verdict, finding = ending_of(record, tmp_path)
     assert verdict.startswith("broken: routers_ran.no_crash (1); ")
     assert finding == "routers_ran.no_crash at t=0.00: router 3 ended"
-
-
-def test_a_known_issue_is_an_expected_failure_and_hides_no_other(tmp_path: Path) -> None:
-    record = correct()
-    walk_in_after_a_release(record)
-    assert ending_of(record, tmp_path, pytest.xfail.Exception)[0].startswith(
-        "known: address_kept.release_bars_none (1); ")
-    record.crashes.append("router 3 ended")
-    assert ending_of(record, tmp_path)[0].startswith("broken: ")
 
 
 def test_a_void_run_is_no_pass_and_says_so(tmp_path: Path) -> None:

@@ -20,8 +20,6 @@ ROAM_S = 2
 MARGIN_S = 2  # by which a claim outlasts its lease
 ASKING_S = 1  # to ask every router once
 FLIGHT_S = 0.5  # for a packet or a fault to take effect, and for this check's own delays
-# Each is broken by one of the README's known issues, in some runs, and by nothing else.
-EXPECTED_TO_FAIL = {"address_kept.release_bars_none"}
 
 T = TypeVar("T", Table, Probe)
 
@@ -53,9 +51,6 @@ class Verdict:
         if not holds:
             self.broken.setdefault(check, {}).setdefault(subject or finding, []).append((t, finding))
             self._overdue_s[check] = max(self._overdue_s[check], overdue_s)
-
-    def unexpected(self) -> set[str]:
-        return self.broken.keys() - EXPECTED_TO_FAIL
 
     def overdue_s(self, check: str) -> float:
         """The longest that it stayed broken for one subject."""
@@ -135,6 +130,15 @@ class Inquiry:
         """Where the phone or its twin stood."""
         twin = self._twins.get(phone)
         return self.holds.stays[phone] + ([Stay(twin.router, twin.t, twin.until)] if twin else [])
+
+    def awaits_recall(self, hold: Hold, stay: Stay, t: float) -> bool:
+        """A sleeper was at two routers within 2 s, and one has just started with only a list to go by."""
+        others = {sight.router for sight in self.holds.sights[hold.phone] if sight.saw in ("associated", "ack")
+                  and stay.start - ROAM_S < sight.t <= stay.start} - {stay.router} \
+            if hold.kind == "Sleeper" else set()
+        return bool(others) and any(fault.what == "start" and fault.router in {stay.router, *others}
+                                    and max(stay.start, t - MERGE_S) < fault.t < t
+                                    for fault in self.record.faults)
 
     def firm(self, ack: Sight) -> bool:
         return ack.lease_s == self.record.lease_s

@@ -19,7 +19,8 @@ def owed(case: Inquiry, phone: int, t: float) -> bool:
     """Whether the phone has stood long enough, with an address that is its own."""
     hold = case.holds.hold(phone, t)
     stay = hold and case.standing(hold, t - ROAM_S, t + CROSSING_S)
-    if not hold or not stay or case.cloned(phone, t) or nameless(case, hold, stay, t):
+    if not hold or not stay or case.cloned(phone, t) or nameless(case, hold, stay, t) \
+            or case.awaits_recall(hold, stay, t):
         return False
     if case.has_lost(hold, stay.router, t) or case.shares_credit(hold, stay.router, t):
         return False

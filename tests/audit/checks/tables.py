@@ -88,7 +88,7 @@ def check_lease(case: Inquiry, table: Table, hold: Hold, rows: list[Lease]) -> N
 def check_place(case: Inquiry, table: Table, hold: Hold, rows: list[Lease], in_reach: set[int]) -> None:
     row = next((row for row in rows if row.holder and row.phone == hold.phone), None)
     stay = row and case.standing(hold, table.t - MERGE_S, table.until)
-    if row and stay and stay.router in in_reach \
+    if row and stay and stay.router in in_reach and not case.awaits_recall(hold, stay, table.t) \
             and not case.orders.may_be_banned(hold.phone, stay.router, table.t, table.until) \
             and not case.placed_twice(hold, table.router, table.t) \
             and not (case.cloned(hold.phone, table.t) or case.cloned(hold.phone, table.until)):
