@@ -36,3 +36,18 @@ guests in two VLANs of one trunk worked too. These did not:
 hostapd ignores the driver's answer to the setting, so its "OK" does not show that a driver obeys. Stations that connect within a second of the last time it was told can reach each other for the rest of that second, if hostapd was reloaded in between.
 
 `test_stations_of_one_radio_are_kept_apart_though_hostapds_file_does_not_ask_for_it` shows the leak while no daemon runs, and none at first, after a reload or after a restart. No radio test has the line in its file any more.
+
+## Since 0.6: the file must have it
+
+The daemon's setting left a hole: a hostapd that started while no daemon ran relayed every frame. It also needed a count of refusals, and a guess at a channel switch, which threw phones off when a daemon attached in one.
+So the second option above is now the rule, and `StationIsolation` is gone.
+
+| Question | Choice |
+|---|---|
+| Where is the file? | Debian's and OpenWrt's places by default, and `hostapd_files` for others. hostapd's command line does not name it on OpenWrt. Every file that names the interface must have the line. |
+| What does a refusal do? | It throws the radio's stations off, and is a fault. `DISABLE` would also stop the radio's other networks, and a refusal to start would take a relay out of the mesh. |
+| When does it end? | When hostapd has started again. A mended file says nothing of the process that read the old one. |
+| How does a district learn of it? | `--stage` refuses, before the switch. `--check` only warns, since OpenWrt's start script runs it. |
+
+A daemon that starts after the file was mended, and before hostapd has read it, accepts the radio. To compare the file's date with the socket's was weighed: OpenWrt rewrites the file under a running hostapd, so sound radios would be refused.
+A radio is also served for the moment that the files take to read.

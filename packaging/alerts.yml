@@ -42,7 +42,7 @@ groups:
         expr: tidemesh_faults > 0
         for: 2m
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} is set up wrongly, and may not start again. `tidemeshctl status` says why."}
+        annotations: {summary: "{{ $labels.instance }} has a dead radio, or is set up wrongly and may not start again. `tidemeshctl status` says why."}
 
       - alert: TidemeshSplit
         expr: max(tidemesh_routers) < 0.9 * max(max_over_time(tidemesh_routers[1d]))

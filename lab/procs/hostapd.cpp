@@ -42,9 +42,6 @@ std::string Hostapd::answer(std::string_view request, const std::string& from) {
   const std::optional<Mac> phone =
       parse_mac(request.substr(std::min(verb.size() + 1, request.size()), kMacText));
   if (verb == "PING") return "PONG\n";
-  // The lab's radios never relay a station's frames.
-  if (verb == "GET_CONFIG") return "bssid=02:00:00:00:00:00\n";
-  if (request == "SET ap_isolate 1" || verb == "UPDATE_BEACON") return "OK\n";
   if (verb == "STA" || verb == "STA-FIRST" || verb == "STA-NEXT") return look_up(verb, phone, radio_);
   if (verb == "ATTACH" || verb == "DETACH") {
     std::erase_if(attached_, [&](const Client& client) { return client.address == from; });

@@ -58,6 +58,8 @@ class Tidemeshd : public Daemon {
     greeted_ = ready_ = false;
     write_file(site_.folder / "key", fmt::format("{:02x}\n", fmt::join(site_.settings.keys.at(0), "")));
     fs::permissions(site_.folder / "key", fs::perms::owner_read);
+    // The lab's radios never relay a station's frames.
+    write_file(site_.folder / "hostapd.conf", "interface=hostapd\nap_isolate=1\n");
     write_file(site_.folder / "tidemesh.toml", configuration());
     return {.arguments = {program_, "--config", site_.folder / "tidemesh.toml"}};
   }
@@ -108,6 +110,7 @@ class Tidemeshd : public Daemon {
               {"lease_s", settings.lease.count()},
               {"link_kbps", settings.link_kbps},
               {"hostapd", Json::array({site_.hostapd()})},
+              {"hostapd_files", Json::array({"hostapd.conf"})},
               {"state_dir", site_.state},
               {"control_socket", control()}};
     if (settings.pool.ipv6) keys["ipv6"] = *settings.pool.ipv6;

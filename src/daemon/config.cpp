@@ -41,6 +41,7 @@ constexpr auto kKeys = std::to_array<std::string_view>({"name",
                                                         "nat",
                                                         "link_kbps",
                                                         "hostapd",
+                                                        "hostapd_files",
                                                         "uplink",
                                                         "uplink_preference",
                                                         "uplink_check",
@@ -56,8 +57,8 @@ constexpr auto kKeys = std::to_array<std::string_view>({"name",
 
 // Those that depend on the machine, and so may stop working after they have passed a trial.
 constexpr auto kSetUpKeys = std::to_array<std::string_view>(
-    {"mesh", "access", "hostapd", "uplink", "uplink_preference", "uplink_check", "uplink_interval_ms", "nat",
-     "management", "metrics_listen", "map_listen"});
+    {"mesh", "access", "hostapd", "hostapd_files", "uplink", "uplink_preference", "uplink_check",
+     "uplink_interval_ms", "nat", "management", "metrics_listen", "map_listen"});
 
 // Those that need no restart and can cut no router off, so they may travel without a trial.
 constexpr auto kKeysForPhones =
@@ -441,6 +442,10 @@ Config config_in(const ConfigFile& file) {
   config.settings.translates = config.border.nat;
   if (const auto value = file.find("forwarding"); value && value->one_of({"bpf", "netlink"}) == 1)
     value->refuse("the \"netlink\" back end was removed in 0.5; delete this line");
+  if (const auto value = file.find("hostapd_files")) {
+    config.hostapd_files.clear();
+    for (const Value& item : value->list(16)) config.hostapd_files.push_back(item.path());
+  }
   if (const auto value = file.find("hostapd")) {
     config.hostapd.emplace();
     for (const Value& item : value->list(16))

@@ -28,6 +28,8 @@ struct Config {
   os::BorderPolicy border;
   os::GardenPolicy garden;
   std::optional<std::vector<std::string>> hostapd;
+  // Debian's, and then OpenWrt's.
+  std::vector<std::string> hostapd_files{"/etc/hostapd/*.conf", "/var/run/hostapd-*.conf"};
   os::UplinkCheck uplink_check;
   std::string state_dir = "/var/lib/tidemesh";
   std::string control_socket = "/run/tidemesh/control";

@@ -123,6 +123,9 @@ Config read_and_warn(const std::string& path, const std::string& original) {
 
 void check_settings(const std::string& path) {
   const Config config = read_and_warn(path, path);
+  // The router still carries the mesh, so this stops no start.
+  if (const std::string refusal = refusal_of_radios(config); !refusal.empty())
+    os::log("warning: {}", refusal);
   std::optional<Service> service = service_at(config.control_socket);
   if (!service) service = service_at(Config().control_socket);
   if (service && service->process != 0) {
@@ -173,6 +176,7 @@ void stage_change(const Hold& hold, const std::string& label) {
   refuse_switch_from(os::run({hold.program(), "--version"}, Hold::kLongestCheck).complaint);
   const std::string text = os::read_text_if_there(path);
   const Config fresh = read_and_warn(path, path);
+  if (const std::string refusal = refusal_of_radios(fresh); !refusal.empty()) throw ConfigError(refusal);
   if (os::read_text(path) != text) throw ConfigError(path + " changed while it was being checked");
 
   const Config held = read_outline(hold.held_settings(), path, fresh.settings.keys);

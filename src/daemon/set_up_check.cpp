@@ -2,7 +2,10 @@
 
 #include <fmt/ranges.h>
 
+#include "linux/hostapd.hpp"
+#include "linux/hostapd_files.hpp"
 #include "linux/io/nft.hpp"
+#include "linux/kernel/access_ports.hpp"
 
 namespace tidemesh::shell {
 
@@ -19,6 +22,23 @@ void refuse_bad_set_up(const Config& config) {
   } catch (const std::system_error& error) {
     throw ConfigError(error.what());
   }
+}
+
+std::string refusal_of_radios(const Config& config) {
+  os::Netlink netlink;
+  const std::vector<os::Link> links = os::read_links(netlink);
+  std::vector<std::string> sockets;
+  if (const os::Link* access = os::find_link(links, config.interfaces.access)) {
+    sockets.push_back(os::usual_socket_of(access->name));
+    for (const os::Link& port : os::find_access_ports(netlink, links, *access).ports)
+      sockets.push_back(os::usual_socket_of(port.name));
+  }
+  for (const std::string& socket : config.hostapd.value_or(sockets)) {
+    if (!os::Hostapd::listens_at(socket)) continue;
+    const std::string fault = os::isolation_fault(os::interface_of(socket), config.hostapd_files);
+    if (!fault.empty()) return fault + ", so its stations would be thrown off";
+  }
+  return {};
 }
 
 }  // namespace tidemesh::shell

@@ -8,4 +8,7 @@ namespace tidemesh::shell {
 // rule would miss phones, or a border cannot load its firewall. It changes nothing.
 void refuse_bad_set_up(const Config& config);
 
+// Why a daemon would refuse one of the radios that run now, or nothing.
+std::string refusal_of_radios(const Config& config);
+
 }  // namespace tidemesh::shell

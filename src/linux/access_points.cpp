@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "base/chore.hpp"
+#include "linux/hostapd_files.hpp"
 #include "linux/io/state_files.hpp"
 #include "linux/io/text.hpp"
 
@@ -12,6 +13,7 @@ namespace tidemesh::os {
 namespace {
 
 constexpr Duration kSearch = 1s;
+constexpr Duration kReading = 30s;
 constexpr size_t kMaxLinks = 15;  // 802.11be's limit
 constexpr size_t kMaxExpected = 64;
 
@@ -40,13 +42,52 @@ std::string access_point_of(const Hostapd& socket) {
 }  // namespace
 
 AccessPoints::AccessPoints(EventLoop& loop, std::string own_prefix, Handler handler)
-    : loop_(loop), own_prefix_(std::move(own_prefix)), handler_(std::move(handler)) {}
+    : loop_(loop), own_prefix_(std::move(own_prefix)), handler_(std::move(handler)), reader_(loop) {}
 
 void AccessPoints::look_at(std::vector<std::string> paths, bool each) {
   paths_ = {paths.begin(), paths.end()};
   each_ = each;
   likeliest_ = paths.empty() ? "" : paths.front();
   next_search_ = {};
+}
+
+void AccessPoints::require_isolation(std::vector<std::string> files) {
+  if (files_ != files) next_reading_ = {};
+  files_ = std::move(files);
+}
+
+void AccessPoints::on_attached() {
+  ++attachments_;
+  next_reading_ = {};
+}
+
+void AccessPoints::read_files() {
+  const auto faults = std::make_shared<std::map<std::string, std::string>>();
+  for (const Hostapd& socket : sockets_) {
+    if (socket.attached()) faults->try_emplace(interface_of(socket.path()));
+  }
+  if (faults->empty() || !files_) return;
+  const auto read = [faults, files = *files_] {
+    for (auto& [interface, fault] : *faults) fault = isolation_fault(interface, files);
+  };
+  reader_.start(read, [this, faults, attachments = attachments_](const std::string& /*error*/) {
+    // One that has started meanwhile may have read a later file.
+    if (attachments != attachments_) return;
+    for (Hostapd& socket : sockets_) socket.refuse((*faults)[interface_of(socket.path())]);
+  });
+}
+
+std::vector<std::string> AccessPoints::faults(const std::function<bool(const std::string&)>& is_down) const {
+  std::vector<std::string> faults;
+  for (const Hostapd& socket : sockets_) {
+    if (!each_ && !expected_.contains(access_point_of(socket))) continue;
+    if (socket.dead()) {
+      faults.push_back(fmt::format("hostapd at {}: {}", socket.path(), socket.problem()));
+    } else if (const std::string radio = interface_of(socket.path()); is_down(radio)) {
+      faults.push_back(fmt::format("the radio {} is down", radio));
+    }
+  }
+  return faults;
 }
 
 void AccessPoints::expect(Bytes file) {
@@ -113,6 +154,7 @@ Time AccessPoints::poll(Time now) {
     search();
     report_neighbours();
   }
+  if (!reader_.busy() && take_chore(now, next_reading_, kReading)) read_files();
   if (programs_ != nullptr && programs_->renew_report_budget())
     std::ranges::for_each(sockets_, &Hostapd::list_soon);
   Time due = next_search_;

@@ -6,6 +6,7 @@
 
 #include "linux/hostapd.hpp"
 #include "linux/io/disk.hpp"
+#include "linux/io/worker.hpp"
 #include "linux/kernel/programs.hpp"
 
 namespace tidemesh::os {
@@ -24,6 +25,9 @@ class AccessPoints final : Hostapd::Listener {
   // If `each` is false, one of the paths is enough, and the first is the likeliest: a bridge and its wired
   // ports have no hostapd.
   void look_at(std::vector<std::string> paths, bool each);
+  // Refuses a radio whose stations these files do not keep apart. They are read as each hostapd is attached,
+  // and now and then afterwards.
+  void require_isolation(std::vector<std::string> files);
   // Keeps in that file where sockets have been found, so that a radio that is dead at a start is missed too.
   // It waits to read the file.
   void remember_in(Disk& disk, const std::string& path);
@@ -45,6 +49,8 @@ class AccessPoints final : Hostapd::Listener {
   void list_again();
 
   const std::list<Hostapd>& sockets() const { return sockets_; }
+  // A sentence for each radio that serves no phone. A router that has never had one has none.
+  std::vector<std::string> faults(const std::function<bool(const std::string& interface)>& is_down) const;
 
  private:
   struct Station {
@@ -54,10 +60,12 @@ class AccessPoints final : Hostapd::Listener {
 
   void on_station(const Hostapd& from, Time arrived, Mac phone, StationEvent event) override;
   void on_listed(const Hostapd& from, Time begun) override;
+  void on_attached() override;
 
   std::vector<std::string> wanted_paths();
   void expect(Bytes file);
   void search();
+  void read_files();
   void report_neighbours();
 
   EventLoop& loop_;
@@ -76,6 +84,10 @@ class AccessPoints final : Hostapd::Listener {
   std::map<Mac, Station> stations_;
   unsigned opened_ = 0;
   Time next_search_;
+  std::optional<std::vector<std::string>> files_;
+  Time next_reading_;
+  unsigned attachments_ = 0;
+  Worker reader_;
 };
 
 }  // namespace tidemesh::os

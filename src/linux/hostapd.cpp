@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/chore.hpp"
+#include "linux/hostapd_files.hpp"
 #include "linux/io/text.hpp"
 
 namespace tidemesh::os {
@@ -18,7 +19,6 @@ constexpr int kMissedPings = 3;
 constexpr Duration kRelist = 30s;
 constexpr size_t kMaxUnsent = 1024;
 constexpr int kMaxStations = 2007;  // 802.11's limit
-constexpr std::string_view kNotIsolating = "refuses ap_isolate=1, so its stations are thrown off";
 
 // The suites of IEEE 802.11-2020, table 9-151, and its amendments, that have fast transitions.
 bool names_802_11r(std::string_view line) {
@@ -99,10 +99,10 @@ void Hostapd::close() {
   loop_.forget(socket_->fd());
   socket_.reset();
   unsent_.clear();
-  isolation_ = {};
+  refusal_.clear();
   report_ = {};
   if (has_file_) unlink(own_path_.c_str());
-  attached_ = broken_ = false;
+  attached_ = broken_ = disabled_ = false;
   unanswered_ = 0;
 }
 
@@ -126,15 +126,22 @@ void Hostapd::complain(std::string problem) {
   problem_ = std::move(problem);
 }
 
+std::string Hostapd::problem() const {
+  if (!refusal_.empty()) return refusal_ + ", so its stations are thrown off; mend that, and restart hostapd";
+  return disabled_ ? "its radio is disabled" : problem_;
+}
+
+void Hostapd::refuse(std::string why) {
+  if (why.empty() || !attached_ || !refusal_.empty()) return;
+  refusal_ = std::move(why);
+  log("hostapd at {}: {}", path_, problem());
+  list_soon();
+}
+
 Time Hostapd::poll(Time now) {
   flush();
-  if (now >= isolation_.due()) {
-    isolation_.on_told(now);
-    for (const std::string_view command : StationIsolation::kCommands) send(std::string(command));
-  }
   for (std::string& command : report_.take_edits()) send(std::move(command));
-  const Time due = keep_in_touch(now);
-  return std::min(due, isolation_.due());
+  return keep_in_touch(now);
 }
 
 Time Hostapd::keep_in_touch(Time now) {
@@ -170,15 +177,15 @@ void Hostapd::spare(Mac phone) { std::erase(unsent_, deauthentication_of(phone))
 void Hostapd::on_message(Time arrived, std::string_view text) {
   unanswered_ = 0;
   if (text.starts_with('<')) return on_event(arrived, text.substr(text.find('>') + 1));
-  const std::string_view name = std::string_view(path_).substr(path_.rfind('/') + 1);
-  if (report_.on_answer(name.substr(0, name.rfind("_link")), text)) return;
-  if (isolation_.on_answer(trim(text))) return on_isolation_answered();
+  if (text.starts_with("state=")) on_status(text);
+  if (report_.on_answer(interface_of(path_), text)) return;
   // Until ATTACH is answered, a station is from a listing that has been given up.
   if (!listing_wanted_) return on_listing(arrived, text);
   if (trim(text) != "OK") return;
   if (!std::exchange(attached_, true)) {
     log("attached to hostapd at {}", path_);
     problem_.clear();
+    listener_.on_attached();
   }
   listing_wanted_ = false;
   listing_begun_ = arrived;
@@ -186,16 +193,15 @@ void Hostapd::on_message(Time arrived, std::string_view text) {
   send("STA-FIRST");
 }
 
-void Hostapd::on_isolation_answered() {
-  if (isolation_.refused() == (problem_ == kNotIsolating)) return;
-  if (!isolation_.refused()) return problem_.clear();
-  complain(std::string(kNotIsolating));
-  list_soon();
+// In its other states it is choosing a channel, or listening for radar.
+void Hostapd::on_status(std::string_view text) {
+  const std::string_view state = text.substr(0, text.find('\n'));
+  const bool disabled = state == "state=DISABLED" || state == "state=UNINITIALIZED" || state == "state=NO_IR";
+  if (std::exchange(disabled_, disabled) != disabled && disabled) log("hostapd at {}: {}", path_, problem());
 }
 
 void Hostapd::on_present(Time arrived, Mac station, StationEvent event) {
-  isolation_.on_station();
-  isolation_.refused() ? deauthenticate(station) : listener_.on_station(*this, arrived, station, event);
+  refusal_.empty() ? listener_.on_station(*this, arrived, station, event) : deauthenticate(station);
 }
 
 void Hostapd::on_listing(Time arrived, std::string_view text) {
@@ -216,12 +222,8 @@ void Hostapd::on_listing(Time arrived, std::string_view text) {
 void Hostapd::on_event(Time arrived, std::string_view text) {
   const std::vector<std::string_view> words = split(trim(text), ' ');
   if (words[0] == "CTRL-EVENT-TERMINATING") broken_ = true;
-  if (words[0] == "CTRL-EVENT-STARTED-CHANNEL-SWITCH") isolation_.on_countdown_begun();
-  if (words[0] == "CTRL-EVENT-CHANNEL-SWITCH" || words[0] == "AP-CSA-FINISHED") {
-    isolation_.on_countdown_over();
-    on_isolation_answered();
-    list_soon();  // so that it is told again, if it still has a station
-  }
+  // The answer to STATUS then shows the new state or channel.
+  if (words[0] == "AP-DISABLED" || words[0] == "AP-ENABLED" || words[0] == "AP-CSA-FINISHED") list_soon();
   const std::optional<Mac> station = words.size() > 1 ? parse_mac(words[1]) : std::nullopt;
   if (!station) return;
   // With protected management frames, the handshake is the only sign of a phone that returns while listed.

@@ -7,7 +7,6 @@
 #include "linux/io/datagrams.hpp"
 #include "linux/io/event_loop.hpp"
 #include "linux/neighbour_report.hpp"
-#include "linux/station_isolation.hpp"
 
 namespace tidemesh::os {
 
@@ -18,6 +17,7 @@ class Hostapd {
    public:
     virtual ~Listener() = default;
     virtual void on_station(const Hostapd& from, Time arrived, Mac phone, StationEvent event) = 0;
+    virtual void on_attached() = 0;
     // Every station that it has was reported at some time after `begun`.
     virtual void on_listed(const Hostapd& from, Time begun) = 0;
   };
@@ -38,13 +38,17 @@ class Hostapd {
   void spare(Mac phone);
   Time read_until() const { return socket_ ? socket_->read_until() : kNever; }
   void list_soon() { next_listing_ = {}; }
+  // Throws its stations off until it is started again, since only then is it sure to read its file.
+  void refuse(std::string why);
   void report_neighbours(const std::vector<roaming::Radio>& radios) { report_.want(radios); }
 
   const NeighbourReport& report() const { return report_; }
   const std::string& path() const { return path_; }
   bool attached() const { return attached_; }
   // For the operator. Empty while all is well, and while the first answer is awaited.
-  const std::string& problem() const { return problem_; }
+  std::string problem() const;
+  // It is known to serve no phone.
+  bool dead() const { return attached_ ? disabled_ || !refusal_.empty() : !problem_.empty(); }
 
  private:
   void open();
@@ -55,7 +59,7 @@ class Hostapd {
   void complain(std::string problem);
   void on_message(Time arrived, std::string_view text);
   void on_present(Time arrived, Mac station, StationEvent event);
-  void on_isolation_answered();
+  void on_status(std::string_view text);
   void on_listing(Time arrived, std::string_view text);
   void on_event(Time arrived, std::string_view text);
 
@@ -67,9 +71,10 @@ class Hostapd {
   Listener& listener_;
   std::optional<DatagramSocket> socket_;
   std::deque<std::string> unsent_;
-  StationIsolation isolation_;
   NeighbourReport report_;
   std::string problem_;
+  std::string refusal_;
+  bool disabled_ = false;
   bool has_file_ = false;
   bool attached_ = false;
   bool broken_ = false;

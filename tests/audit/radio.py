@@ -6,6 +6,7 @@ import time
 from typing import Callable
 
 from rig import Router
+from rig.access_point import write_hostapd_file
 from rig.packets import octets
 
 from .device import Device
@@ -21,6 +22,7 @@ class Radio(Device):
         self.control.bind(str(router.folder / "hostapd"))
         self.control.setblocking(False)
         router.settings.update(access="wlan0", hostapd=[router.folder / "hostapd"])
+        write_hostapd_file(router, "hostapd")
         self._listed: dict[int, float] = {}  # since when
         self._listener = ""
         self.deauthenticate: Callable[[int], None] = lambda phone: None
@@ -58,7 +60,7 @@ class Radio(Device):
             later = [other for other in self._listed if other > phone]
             self._say(self._entry(min(later)) if later else "", asker)
             return
-        self._say({"PING": "PONG\n", "GET_CONFIG": "bssid=02:00:00:00:00:00\n"}.get(command, "OK\n"), asker)
+        self._say("PONG\n" if command == "PING" else "OK\n", asker)
         if command == "ATTACH":
             self._listener = asker
         elif command == "DEAUTHENTICATE":

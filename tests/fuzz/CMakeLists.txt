@@ -42,4 +42,5 @@ add_test(NAME fuzz.history_seeds COMMAND ${CMAKE_COMMAND} -E copy_directory
   ${PROJECT_SOURCE_DIR}/tests/system/state_of_0.4.0/history ${corpus}/history)
 set_tests_properties(fuzz.history_seeds PROPERTIES LABELS fuzz FIXTURES_SETUP corpus DEPENDS fuzz.seeds)
 
-target_sources(fuzz_neighbour_report PRIVATE ${src}/linux/neighbour_report.cpp)
+target_sources(fuzz_neighbour_report PRIVATE ${src}/linux/neighbour_report.cpp ${src}/linux/hostapd_files.cpp
+  ${src}/linux/io/log.cpp ${src}/linux/io/room.cpp ${src}/linux/io/system.cpp)

@@ -1,8 +1,9 @@
-// Input: hostapd's answers, with a zero byte between each and the next.
+// Input: hostapd's answers, with a zero byte between each and the next. Each is also read as its file.
 #include "linux/neighbour_report.hpp"
 
 #include <cassert>
 
+#include "linux/hostapd_files.hpp"
 #include "linux/io/text.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
@@ -10,6 +11,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   os::NeighbourReport report;
   report.want({{.ssid = "Town"}});
   for (const std::string_view answer : os::split({reinterpret_cast<const char*>(data), size}, '\0')) {
+    os::isolation_in(answer);
     report.on_answer("wlan0", answer);
     assert(!report.own() || report.own()->ssid.size() <= roaming::Radio::kLongestSsid);
     // Nothing is sent twice without an answer.

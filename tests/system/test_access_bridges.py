@@ -147,7 +147,7 @@ def test_phones_reach_each_other_though_hostapd_has_proxy_arp_on(net: Network) -
     router, = town.routers
     router.add_bridge("br-guest")
     router.run("mount -t sysfs sysfs /sys")  # where hostapd sets the bridge up
-    router.start_hostapd("bridge=br-guest", "ap_isolate=1", "proxy_arp=1")
+    router.start_hostapd("bridge=br-guest", "proxy_arp=1")
     assert port_settings(router, "wlan0")["proxy_arp_wifi"]
     router.start(access="br-guest")
     router.wait_ready()

@@ -5,9 +5,10 @@ import re
 import signal
 
 from rig import BUILD, Network, Phone, holds_for, wait_for
-from rig.access_point import AccessPoint
+from rig.access_point import AccessPoint, write_hostapd_file
 from rig.router import SOURCE
 from rig.station import ACK, DISCOVER, Station
+from rig.switching import install, tidemeshd
 
 
 def quiet_phone(net: Network, name: str, point: AccessPoint) -> Phone:
@@ -152,6 +153,56 @@ def test_trouble_on_the_access_side_is_logged_and_shown_and_health_is_plain(net:
     router.run("ip link set br-guest down")
     router.daemon.wait_for_output("br-guest is down")
     assert shows("access", "br-guest (down)")
+
+
+def test_a_radio_is_refused_until_hostapd_starts_with_a_file_that_keeps_stations_apart(net: Network) -> None:
+    router, _ = net.line(2)
+    install(router)
+    net.start(router)
+    point, phone = AccessPoint(router, isolates=False), net.phone("phone", router)
+    refusal = "/var/run/hostapd-wlan0.conf lacks ap_isolate=1 for wlan0"
+    wait_for("a fault", lambda: [refusal in fault for fault in router.ctl("status")["faults"]] == [True])
+    point.command("new_sta", phone)
+    wait_for("the phone to be thrown off", lambda: point.has_dropped(phone))
+    check = router.attempt(*router.program, "--config", router.folder / "tidemesh.toml", "--check")
+    assert check.returncode == 0 and f"warning: {refusal}" in check.stderr
+    assert not tidemeshd(router, "--hold") and refusal in tidemeshd(router, "--stage", "next")
+
+    point.process.stop()
+    point.wait_until_attached(False)
+    point = AccessPoint(router)
+    point.command("new_sta", phone)
+    holds_for("the radio is accepted",
+              lambda: not router.ctl("status")["faults"] and not point.has_dropped(phone), 2)
+
+
+def test_each_dead_radio_is_a_fault_here_and_in_the_list_of_routers(net: Network) -> None:
+    router, other = net.line(2)
+    net.start(router, other)
+    assert not router.ctl("status")["faults"], "it has never had a radio"
+    first = AccessPoint(router)
+    net.wire(router, "wlan1", net.air, "second")
+    router.run("ip link set wlan1 master br-guest")
+    router.spawn("second", "hostapd", write_hostapd_file(router, "wlan1", "driver=none"))
+    wait_for("both radios",
+             lambda: [each["attached"] for each in router.ctl("status")["hostapd"]] == [True, True])
+
+    def has(*faults: str) -> None:
+        wait_for(f"the faults {faults}", lambda: tuple(router.ctl("status")["faults"]) == faults)
+
+    has()
+    router.run("hostapd_cli -s /run -i wlan1 disable")
+    has("hostapd at /var/run/hostapd/wlan1: its radio is disabled")
+    router.run("hostapd_cli -s /run -i wlan1 enable")
+    has()
+    router.run("ip link set wlan1 down")
+    has("the radio wlan1 is down")
+    first.process.stop(signal.SIGKILL)
+    router.run("ip link set wlan0 down")
+    has("br-guest is down, so no phone is served", "hostapd at /var/run/hostapd/wlan0: Connection refused",
+        "the radio wlan1 is down")
+    wait_for("the other router to list them",
+             lambda: {row["name"]: row["faults"] for row in other.ctl("routers")}.get(router.name) == 3)
 
 
 def test_a_station_that_makes_up_mac_addresses_locks_no_phone_out(net: Network) -> None:

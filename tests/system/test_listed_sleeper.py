@@ -9,7 +9,7 @@ from typing import Iterator
 import pytest
 
 from rig import Network, Phone, Router, holds_for, wait_for
-from rig.access_point import AccessPoint
+from rig.access_point import AccessPoint, write_hostapd_file
 
 
 class Listing:
@@ -58,6 +58,7 @@ def sleeper_beside_an_access_point(net: Network) -> tuple[Router, Router, Phone]
     """The phone sleeps at the first router. The second has a hostapd."""
     old, new = net.line(2)
     new.settings.update(hostapd=[new.folder / "hostapd"], control_socket=new.folder / "control")
+    write_hostapd_file(new, "hostapd")
     net.start(old)
     new.start()
     wait_for("the routers to meet", lambda: old.number("routers") == 2)

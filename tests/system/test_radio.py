@@ -251,7 +251,7 @@ def test_the_loser_of_a_conflict_is_thrown_off_its_radio_once(net: Network) -> N
               lambda: [len(p.times_of("CTRL-EVENT-DISCONNECTED")) for p in (winner, loser)] == [0, 1], 3)
 
 
-def test_stations_of_one_radio_are_kept_apart_though_hostapds_file_does_not_ask_for_it(net: Network) -> None:
+def test_stations_of_one_radio_are_kept_apart_with_or_without_a_daemon(net: Network) -> None:
     town = Town(net, 3, "wpa2")
     town.start()
     router = town.routers[0]
@@ -264,23 +264,26 @@ def test_stations_of_one_radio_are_kept_apart_though_hostapds_file_does_not_ask_
         time.sleep(0.2)
         return bool(listener.received(words))
 
-    def reload_hostapd() -> None:
+    def restart_hostapd(*settings: str) -> None:
         before = [len(each.times_of("CTRL-EVENT-CONNECTED")) for each in (phone, other)]
-        router.hostapd.send(signal.SIGHUP)
+        router.hostapd.stop()
+        router.start_hostapd("bridge=br-guest", *settings)
         wait_for("both phones to connect again", lambda: all(
             len(each.times_of("CTRL-EVENT-CONNECTED")) > count for each, count in zip((phone, other), before)))
-        time.sleep(1.1)
 
     assert not relayed(b"at first")
-    reload_hostapd()
-    assert not relayed(b"after a reload")
-    router.kill()
-    reload_hostapd()
-    assert relayed(b"with no daemon")
-    net.start(router)
-    assert not relayed(b"after a restart")
     phone.lease()
     phone.wait_to_ping(other.lease())
+    router.kill()
+    restart_hostapd()
+    assert not relayed(b"with no daemon")
+
+    restart_hostapd("ap_isolate=0")
+    assert relayed(b"by a file that a daemon would refuse")
+    drops = len(phone.times_of("CTRL-EVENT-DISCONNECTED"))
+    router.start()
+    wait_for("the phone to be thrown off", lambda: len(phone.times_of("CTRL-EVENT-DISCONNECTED")) > drops)
+    assert any("lacks ap_isolate=1" in fault for fault in router.ctl("status")["faults"])
 
 
 def test_an_access_radio_needs_no_bridge_and_keeps_its_own_bssid(net: Network) -> None:

@@ -8,6 +8,7 @@ from typing import Any, Callable
 import pytest
 
 from rig import BUILD, Network, Router, wait_for
+from rig.access_point import write_hostapd_file
 from rig.tracing import traced
 
 
@@ -77,8 +78,7 @@ def test_attaching_to_hostapd_touches_no_file_beside_the_control_socket(net: Net
     router, _, folder = with_socket_on_disk(net)
 
     def work() -> None:
-        config = router.write("hostapd.conf", "driver=none\ninterface=wlan0\nctrl_interface=/var/run/hostapd\n")
-        router.spawn("hostapd", "hostapd", config)
+        router.spawn("hostapd", "hostapd", write_hostapd_file(router, "wlan0", "driver=none"))
         wait_for("it to attach", lambda: any(each["attached"] for each in status(router)["hostapd"]))
 
     assert calls_in(folder, router, work) == []

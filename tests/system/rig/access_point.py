@@ -5,14 +5,21 @@ from .router import Router
 from .waiting import wait_for
 
 
+def write_hostapd_file(router: Router, interface: str, *settings: str, isolates: bool = True) -> str:
+    """Where OpenWrt has it, and so where tidemeshd looks by default."""
+    path = f"/var/run/hostapd-{interface}.conf"
+    lines = [f"interface={interface}", "ctrl_interface=/var/run/hostapd", *["ap_isolate=1"] * isolates]
+    router.run("sh", "-c", f"umask 022; cat >{path}", stdin="\n".join([*lines, *settings, ""]))
+    return path
+
+
 class AccessPoint:
     """Its control socket is where tidemeshd looks by default."""
 
-    def __init__(self, router: Router, *launcher: str) -> None:
+    def __init__(self, router: Router, *launcher: str, isolates: bool = True) -> None:
         self.router = router
-        config = router.write("hostapd.conf", "driver=none\ninterface=wlan0\nctrl_interface=/var/run/hostapd\n",
-                              0o644)
-        self.process = router.spawn("hostapd", *launcher, "hostapd", config.name)
+        config = write_hostapd_file(router, "wlan0", "driver=none", isolates=isolates)
+        self.process = router.spawn("hostapd", *launcher, "hostapd", config)
         self.wait_until_attached(True)
 
     def wait_until_attached(self, wanted: bool) -> None:

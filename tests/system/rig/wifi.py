@@ -7,6 +7,7 @@ import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
+from .access_point import write_hostapd_file
 from .network import Network
 from .node import Node
 from .packets import EVERY_PROTOCOL
@@ -102,9 +103,9 @@ class Lamppost(Router):
     def start_hostapd(self, *extra: str) -> None:
         """Without 802.11n. Its request to aggregate frames can outrun the phone's key, and mac80211 then holds
         every frame for a second."""
-        lines = ["interface=wlan0", "ssid=Town", f"channel={self.channel}", "hw_mode=g", "wmm_enabled=1",
-                 "ctrl_interface=/var/run/hostapd", *self.security.point, *extra]
-        self.hostapd = self.spawn("hostapd", "hostapd", "-t", self.write("hostapd.conf", "\n".join(lines)))
+        config = write_hostapd_file(self, "wlan0", "ssid=Town", f"channel={self.channel}", "hw_mode=g",
+                                    "wmm_enabled=1", *self.security.point, *extra)
+        self.hostapd = self.spawn("hostapd", "hostapd", "-t", config)
         self.hostapd.wait_for_output("AP-ENABLED")
 
     def lists(self, phone: Phone) -> bool:

@@ -1,10 +1,11 @@
 #include "linux/access_points.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
+#include <fstream>
 #include <set>
 
+#include "linux/hostapd_files.hpp"
 #include "unit/daemon/loop.hpp"
 
 namespace tidemesh::os {
@@ -30,15 +31,12 @@ struct ControlSocket {
       say(answer(request.data()));
   }
   std::string answer(std::string_view request) {
-    if (request == "GET_CONFIG") return "bssid=02:00:00:0a:00:00\nssid=Town\n";
     if (request == "STATUS") return status;
     if (request.ends_with("NEIGHBOR") || request.starts_with("SET rrm")) {
       ++neighbour_commands;
       return neighbour_refusal;
     }
-    if (request == "SET ap_isolate 1") told_to_isolate = true;
-    if (request == "UPDATE_BEACON" && refusals-- > 0) return "FAIL\n";
-    if (request == "UPDATE_BEACON") isolates = told_to_isolate;
+    if (request == "UPDATE_BEACON") return "FAIL\n";  // as in a countdown to another channel
     if (request.starts_with("DEAUTHENTICATE ")) stations.erase(parse_mac(request.substr(15)).value());
     if (!request.starts_with("STA-")) return request == "PING" ? "PONG\n" : "OK\n";
     if (!can_list) return "UNKNOWN COMMAND\n";
@@ -59,9 +57,6 @@ struct ControlSocket {
   std::string neighbour_refusal;
   int neighbour_commands = 0;
   bool can_list = true;
-  bool told_to_isolate = false;
-  bool isolates = false;
-  int refusals = 0;  // still to come
 };
 
 class AccessPointsTest : public LoopTest {
@@ -153,84 +148,66 @@ TEST_F(AccessPointsTest, ARadioThatLeavesTheBridgeIsAnotherNetworksOnlyWhileItsH
   EXPECT_THAT(shown(), ElementsAre(Pair("wlan0", "attached"), Pair("wlan1", "Connection refused")));
 }
 
-TEST_F(AccessPointsTest, ARadioIsToldToIsolateItsStationsWhenItHasAnyAndAgainAfterAReload) {
-  ControlSocket& radio = start("wlan0");
-  run(40);
-  EXPECT_FALSE(radio.isolates) << "a radio with no station may be one that must not send beacons";
-  for (const Mac phone : {kPhone, kOther}) {
-    radio.told_to_isolate = radio.isolates = false;
-    radio.tell("AP-STA-CONNECTED", phone);
-    EXPECT_THAT(run(2), ElementsAre(Pair(phone, connected)));
-    EXPECT_TRUE(radio.isolates);
+TEST(HostapdFiles, EachNetworkHasItsOwnLastSetting) {
+  EXPECT_THAT(
+      isolation_in("ap_isolate=1\r\ninterface=guest\nbss=staff\n#ap_isolate=1\n"
+                   "bss=undone\nap_isolate=1\nap_isolate=0\nbss=more\nap_isolate=1"),
+      ElementsAre(Pair("guest", true), Pair("more", true), Pair("staff", false), Pair("undone", false)));
+}
+
+struct Isolation : AccessPointsTest {
+  Isolation() { points_.require_isolation({folder_ + "*.conf"}); }
+
+  void write(const std::string& name, const std::string& text) const {
+    std::ofstream(folder_ + name) << text;
   }
-}
+  std::vector<std::string> faults() const {
+    return points_.faults([](const std::string&) { return false; });
+  }
+  // The files are read by another thread.
+  void run_until_refused() {
+    for (const Time end = now() + 30s; faults().empty() && now() < end;) run();
+    run(2);
+  }
+};
 
-TEST_F(AccessPointsTest, ARadioThatRefusesIsolationWhileItChangesChannelKeepsItsStations) {
+TEST_F(Isolation, ADaemonThatAttachesInACountdownThrowsNobodyOff) {
+  write("a.conf", "interface=wlan0\nap_isolate=1\n");
   ControlSocket& radio = start("wlan0");
   radio.stations = {kPhone};
-  radio.refusals = 2;
   run(10);
-  EXPECT_TRUE(radio.isolates);
-  EXPECT_THAT(radio.stations, ElementsAre(kPhone));
-}
-
-TEST_F(AccessPointsTest, APhoneThatJoinsInALongCountdownToAnotherChannelGetsNobodyThrownOff) {
-  ControlSocket& radio = start("wlan0");
-  run();
-  radio.say("<3>CTRL-EVENT-STARTED-CHANNEL-SWITCH freq=2462");
-  radio.refusals = 1000;
-  radio.stations = {kPhone};
-  radio.tell("AP-STA-CONNECTED", kPhone);
-  run(20);
-  radio.refusals = 0;
-  radio.say("<3>AP-CSA-FINISHED freq=2462 dfs=0");
-  run(3);
-  EXPECT_THAT(radio.stations, ElementsAre(kPhone));
-  EXPECT_TRUE(radio.isolates);
-}
-
-using AccessPointsExpectedToFail = AccessPointsTest;
-
-TEST_F(AccessPointsExpectedToFail, ADaemonThatAttachesInACountdownThrowsNobodyOff) {
-  ControlSocket& radio = start("wlan0");
-  radio.stations = {kPhone};
-  radio.refusals = 100;
-  run(10);
-  radio.refusals = 0;
   radio.say("<3>AP-CSA-FINISHED freq=2462");
   run();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(radio.stations, ElementsAre(kPhone)), "stations");
+  EXPECT_THAT(radio.stations, ElementsAre(kPhone));
+  EXPECT_THAT(faults(), IsEmpty());
 }
 
-TEST_F(AccessPointsTest, ACountdownThatNeverEndsDoesNotExcuseARefusalForEver) {
-  ControlSocket& radio = start("wlan0");
-  radio.stations = {kPhone};
-  radio.refusals = 1000;
-  run();
-  radio.say("<3>CTRL-EVENT-STARTED-CHANNEL-SWITCH freq=2462");
-  run(100);
-  EXPECT_THAT(radio.stations, IsEmpty());
+TEST_F(Isolation, OnlyTheRadioWhoseFileLacksItLosesItsStations) {
+  write("a.conf", "interface=wlan0\nap_isolate=1\nbss=wlan1\n");
+  ControlSocket& sound = start("wlan0");
+  ControlSocket& open = start("wlan1");
+  sound.stations = {kPhone};
+  open.stations = {kOther};
+  run_until_refused();
+  EXPECT_THAT(faults(), ElementsAre(HasSubstr("a.conf lacks ap_isolate=1 for wlan1")));
+  EXPECT_THAT(sound.stations, ElementsAre(kPhone));
+  EXPECT_THAT(open.stations, IsEmpty());
+
+  // The hostapd that runs has not read this.
+  write("b.new", "interface=wlan0\nap_isolate=1\nbss=wlan1\nap_isolate=1\n");
+  std::filesystem::rename(folder_ + "b.new", folder_ + "a.conf");
+  run(40);
+  open.stations = {kOther};
+  open.tell("AP-STA-CONNECTED", kOther);
+  EXPECT_THAT(run(), testing::Not(testing::Contains(Pair(kOther, connected))));
+  EXPECT_THAT(open.stations, IsEmpty());
 }
 
-TEST_F(AccessPointsTest, ARadioThatWillNotIsolateItsStationsKeepsNoneUntilItWill) {
-  ControlSocket& radio = start("wlan0");
-  radio.stations = {kPhone};
-  radio.refusals = 100;
-  run(10);
-  EXPECT_THAT(shown(), ElementsAre(Pair("wlan0", HasSubstr("refuses ap_isolate"))));
-  EXPECT_THAT(radio.stations, IsEmpty());
-  const auto join = [&] {
-    radio.stations = {kOther};
-    radio.tell("AP-STA-CONNECTED", kOther);
-    return run(2);
-  };
-  EXPECT_THAT(join(), IsEmpty());
-  EXPECT_THAT(radio.stations, IsEmpty());
-
-  radio.refusals = 0;
-  join();
-  EXPECT_THAT(join(), ElementsAre(Pair(kOther, connected)));
-  EXPECT_THAT(shown(), ElementsAre(Pair("wlan0", "attached")));
+TEST_F(Isolation, ARadioThatNoFileNamesIsRefused) {
+  write("a.conf", "interface=wlan1\nap_isolate=1\n");
+  start("wlan0_link0");
+  run_until_refused();
+  EXPECT_THAT(faults(), ElementsAre(testing::ContainsRegex("no file of hostapd_files .* for wlan0,")));
 }
 
 TEST_F(AccessPointsTest, EachLinkOfAWiFi7AccessPointIsHeardAsItAppears) {
