@@ -2,19 +2,17 @@
 
 import contextlib
 import select
-import socket
-import struct
 import time
 
 import pytest
 
 from rig import Network, wait_for
 from rig.border import SERVER
-from rig.packets import _checksum
-from rig.providers import Call, Providers, calling, connect
+from rig.providers import Call, Providers, connect
 from rig.waiting import repeating
+from test_hints import passes
 
-PAGE = 200  # connections, which is more than a page of flows holds
+PAGE = 200  # connections
 
 
 def test_a_large_page_during_a_short_cut_costs_no_idle_connection_or_call_its_exit(net: Network) -> None:
@@ -37,9 +35,8 @@ def test_a_large_page_during_a_short_cut_costs_no_idle_connection_or_call_its_ex
             near.connect_ex(listener.getsockname())
         for _ in range(20):
             keep(listener.accept()[0])
-        time.sleep(1.5)  # for which a UDP overflow does not wait
-        for link in net.links:
-            link.mend()
+        time.sleep(1.5)
+        district.mend_links()
         district.wait_for_exit(phone, lost)
 
         for near, far in idle:
@@ -49,29 +46,29 @@ def test_a_large_page_during_a_short_cut_costs_no_idle_connection_or_call_its_ex
             call.wait_for_progress("the cut")
 
 
-def test_a_syn_that_is_repeated_after_its_router_has_died_takes_the_same_exit(net: Network) -> None:
-    """The server repeats its answer too, and the phone may take that one."""
+def test_a_handshake_that_is_repeated_after_its_router_has_died_keeps_its_first_exit(net: Network) -> None:
+    """The server repeats its first answer too, and the phone takes that one."""
     district = Providers(net)
-    phone, server = district.start(), district.server
-    # Nothing answers, so the border sees only SYNs.
-    server.nft("table ip quiet { chain out { type filter hook output priority 0; tcp flags rst drop; }; }")
-    syn = struct.pack("!HHIIBBHI", 40_000, 443, 1, 0, 5 << 4, 2, 1000, 0)
-    ends = socket.inet_aton(phone.address) + socket.inet_aton(SERVER) + struct.pack("!HH", 6, len(syn))
-    syn = syn[:16] + _checksum(ends + syn) + syn[18:]
-    with (phone.socket(kind=socket.SOCK_RAW, protocol=socket.IPPROTO_TCP) as near,
-          server.socket(kind=socket.SOCK_RAW, protocol=socket.IPPROTO_TCP) as far,
-          calling(server, SERVER, phone) as call):
-        def exit_of_syn() -> str:
-            near.sendto(syn, (SERVER, 0))
-            return str(far.recvfrom(99)[1][0])
-
-        far.settimeout(10)
-        first = exit_of_syn()
+    phone, server, first = district.start(), district.server, district.borders[0]
+    for border in district.borders:
+        border.nft("table ip loss { chain arriving { type filter hook prerouting priority raw; "
+                   "tcp sport 443 drop; }; }")
+    with server.socket() as listener, phone.socket() as near:
+        listener.bind((SERVER, 443))
+        listener.listen()
+        listener.settimeout(40)
+        near.setblocking(False)
+        near.connect_ex((SERVER, 443))
+        wait_for("a SYN", lambda: district.public_address(first) in server.run("ss -Htn state syn-recv"))
         net.cut_off(district.lamps[0])
-        wait_for("the loss to be known", lambda: district.lamps[1].number("routers") < len(district.routers))
         phone.roam(district.lamps[1])
-        call.wait_for_progress("the roam")
-        assert exit_of_syn() == first
+        wait_for("a SYN by another border", lambda: len(server.run("ss -Htn state syn-recv").splitlines()) > 1)
+        first.nft("delete table ip loss")
+        assert select.select([], [near], [], 40)[1]
+        near.send(b"?")
+        far, caller = listener.accept()
+        with far:
+            assert caller[0] == district.public_address(first) and passes(near, far)
 
 
 @pytest.mark.long

@@ -1,15 +1,18 @@
 """A connection keeps its exit: the kernel's own TCP and a call, behind NAT at three providers and in IPv6."""
 
+import contextlib
 import os
 import random
+import select
 import time
 from typing import Callable
 
 import pytest
 
-from rig import Network, Router, wait_for
-from rig.border import SERVER
-from rig.providers import Providers, calling, connect
+from rig import Network, Router, holds_for, wait_for
+from rig.border import SERVER, SERVER6
+from rig.providers import Call, Connections, Providers, calling, connect
+from rig.waiting import repeating
 
 
 @pytest.fixture
@@ -21,7 +24,7 @@ def test_connections_keep_their_exits_as_a_phone_walks_past_every_border(distric
     phone = district.start()
     with district.connections(phone) as first:
         phone.roam(district.lamps[1])
-        district.wait_for_exit(phone, district.borders[1])
+        district.wait_for_exit_of_calls(phone, district.borders[1])
         with district.connections(phone) as second:
             assert [made.each[0].client_seen_as for made in [first, second]] == [
                 district.public_address(border) for border in district.borders[:2]]
@@ -87,64 +90,76 @@ def test_connections_outlive_a_reboot_of_their_router(district: Providers) -> No
 
 
 @pytest.mark.long
-def test_connections_outlive_a_cut_of_ten_seconds_and_the_merge(district: Providers) -> None:
+def test_in_a_cut_of_ten_seconds_a_download_waits_and_a_call_moves_and_goes_back(district: Providers) -> None:
     phone, lost = district.start(), district.borders[0]
-    with district.connections(phone) as before:
-        district.net.cut_off(lost)
-        mend_at = time.monotonic() + 10
-        assert district.wait_for_exit(phone, *district.borders[1:]) < 2
-        with district.connections(phone) as during:
-            time.sleep(max(0, mend_at - time.monotonic()))
-            for link in district.net.links:
-                link.mend()
+    with district.connections(phone) as before, contextlib.ExitStack() as stack:
+        call = before.each[0]
+        assert isinstance(call, Call)
+        with before.parted_from_their_exits("the merge"):
+            district.net.cut_off(lost)
+            cut_at = time.monotonic()
+            assert district.wait_for_exit_of_calls(phone, *district.borders[1:]) < 2
+            call.wait_to_move()
+            during = stack.enter_context(district.connections(phone))
+            time.sleep(max(0, cut_at + 10 - time.monotonic()))
+            district.mend_links()
             district.wait_for_exit(phone, lost)
-            for made in [before, during]:
-                made.wait_for_progress("the merge")
+        for made in [before, during]:
+            made.wait_for_progress("the merge")
 
 
 def test_new_connections_leave_a_dead_provider_within_two_seconds_and_its_return_resets_none(
         district: Providers) -> None:
     phone, lost = district.start(), district.borders[0]
-    with district.connections(phone) as before:
-        district.set_provider(lost, up=False)
-        assert district.wait_for_exit(phone, *district.borders[1:]) < 2
-        with district.connections(phone) as during:
+    with district.connections(phone) as before, contextlib.ExitStack() as stack:
+        with before.parted_from_their_exits("the provider's return"):
+            district.set_provider(lost, up=False)
+            assert district.wait_for_exit_of_calls(phone, *district.borders[1:]) < 2
+            during = stack.enter_context(district.connections(phone))
             district.set_provider(lost, up=True)
             district.wait_for_exit(phone, lost)
-            for made in [before, during]:
-                made.wait_for_progress("the provider's return")
+        for made in [before, during]:
+            made.wait_for_progress("the provider's return")
 
 
 @pytest.mark.long
-def test_a_lost_exits_connections_are_ended_after_thirty_seconds(district: Providers) -> None:
+@pytest.mark.parametrize("lost", [1, 3], ids=["its_exit", "every_border"])
+def test_a_lost_exits_connections_are_ended_after_thirty_seconds(district: Providers, lost: int) -> None:
+    """A call is ended only if no border is left for it."""
     phone = district.start()
-    # The server would refuse a datagram that came by another exit, but the refusal must be the router's.
-    district.server.nft("table ip quiet { chain out { type filter hook output priority 0; "
-                        "icmp type destination-unreachable drop; }; }")
     near, far = connect(district.server, SERVER, phone)
-    with near, far, calling(district.server, SERVER, phone) as call:
-        district.net.cut_off(district.borders[0])
+    with near, far, calling(district.server, SERVER, phone) as call, call.may_move():
+        for border in district.borders[:lost]:
+            district.net.cut_off(border)
         cut_at = time.monotonic()
-        near.settimeout(42)  # The border is in reach until its trail ends, which takes 10 s at most.
+        holds_for("the call is not refused", lambda: not call.error, 29)
+        assert not select.select([near], [], [], 0)[0]
+        # The border is in reach until its trail ends, which takes 10 s at most.
+        near.settimeout(cut_at + 42 - time.monotonic())
         with pytest.raises(ConnectionResetError):
             near.recv(1)  # The phone only waits.
-        assert time.monotonic() - cut_at > 29
-        wait_for("the call to be refused", lambda: isinstance(call.error, ConnectionRefusedError), 5)
-    district.wait_for_exit(phone, *district.borders[1:])
+        if lost == len(district.borders):
+            wait_for("the call to be refused", lambda: isinstance(call.error, ConnectionRefusedError), 5)
+        else:
+            call.wait_to_move()
+            assert not call.error
+            district.wait_for_exit(phone, *district.borders[1:])
 
 
-def test_a_call_beyond_a_phones_set_of_flows_outlives_a_short_cut(district: Providers) -> None:
+def test_a_busy_phones_call_goes_back_to_a_provider_that_returns(district: Providers) -> None:
     phone = district.start()
     for port in range(10_000, 10_200):
         phone.send_udp(phone.address, SERVER, b"filler", port)
     with calling(district.server, SERVER, phone) as call:
-        district.set_provider(district.borders[0], up=False)
-        time.sleep(5)
-        district.set_provider(district.borders[0], up=True)
+        with call.may_move():
+            district.set_provider(district.borders[0], up=False)
+            time.sleep(5)
+            district.set_provider(district.borders[0], up=True)
+            call.wait_to_go_back("the provider's return")
         call.wait_for_progress("the provider's return")
 
 
-def test_a_call_is_not_taken_for_one_that_a_border_beyond_a_cut_had_no_room_for(district: Providers) -> None:
+def test_a_call_goes_back_after_its_phone_has_visited_a_border_beyond_a_cut(district: Providers) -> None:
     phone, crowded = district.start(), district.borders[0]
     for port in range(10_000, 10_200):
         phone.send_udp(phone.address, SERVER, b"filler", port)
@@ -153,12 +168,62 @@ def test_a_call_is_not_taken_for_one_that_a_border_beyond_a_cut_had_no_room_for(
     with calling(district.server, SERVER, phone) as call:
         district.set_provider(crowded, up=True)
         time.sleep(2)
-        district.net.cut_off(crowded)
-        phone.roam(crowded)
-        time.sleep(4)
-        for link in district.net.links:
-            link.mend()
+        call.wait_for_progress("another provider's return")
+        with call.may_move():
+            district.net.cut_off(crowded)
+            phone.roam(crowded)
+            time.sleep(4)
+            district.mend_links()
+            call.wait_to_go_back("the cut's end")
         call.wait_for_progress("the cut's end")
+
+
+def test_a_call_keeps_its_exit_through_its_borders_restart_while_its_phone_roams(district: Providers) -> None:
+    phone, border = district.start(), district.borders[0]
+    with district.connections(phone) as made:
+        for end, lamp in [(Router.stop, district.lamps[1]), (Router.kill, district.lamps[2])]:
+            end(border)
+            phone.roam(lamp)
+            wait_for("its border to be missed", lambda: lamp.number("working_borders") == 2)
+            made.wait_for_progress("a roam while its border had no daemon")
+            border.start()
+            for router in [district.lamps[0], lamp]:
+                phone.roam(router)
+                made.wait_for_progress("a roam while its border started")
+            district.net.settle(*district.routers)
+            made.wait_for_progress("the restart")
+
+
+@pytest.mark.parametrize("fault", ["paused", "killed"])
+def test_old_and_new_flows_get_out_while_every_daemon_is_stopped(district: Providers, fault: str) -> None:
+    """The old ones are silent from before the last roam, so its router has no hint for the calls."""
+    phone, server = district.start(), district.server
+    with contextlib.ExitStack() as stack:
+        calls, connections = [], []
+        for lamp, border in zip(district.lamps[:2], district.borders):
+            phone.roam(lamp)
+            district.wait_for_exit_of_calls(phone, border)
+            for address in [SERVER, SERVER6]:
+                calls.append(stack.enter_context(contextlib.closing(Call(server, address, phone))))
+                connections.append([stack.enter_context(end) for end in connect(server, address, phone)])
+        assert len({call.client_seen_as for call in calls[::2]}) == 2
+        phone.roam(district.lamps[2])
+        district.wait_for_exit(phone, district.borders[2])
+        phone.wait_to_ping(SERVER6)
+        for router in district.routers:
+            stack.enter_context(router.paused())
+        if fault == "killed":
+            for router in district.routers:
+                router.kill()
+        for near, far in connections:
+            for sender, receiver in [(near, far), (far, near)]:
+                sender.send(b"?")
+                assert receiver.recv(1) == b"?"
+        for call in calls:
+            with repeating(call.step, 0.02):
+                call.wait_for_progress("every daemon stopped")
+        with district.connections(phone) as new:
+            new.wait_for_progress("every daemon stopped")
 
 
 def test_a_lampposts_own_connections_keep_their_exit(district: Providers) -> None:
@@ -189,8 +254,7 @@ def test_connections_outlive_roams_and_faults_at_random(district: Providers) -> 
         net.cut_off(dice.choice(district.routers))
         roam()
         time.sleep(dice.uniform(0, 5))
-        for link in net.links:
-            link.mend()
+        district.mend_links()
 
     def roam_while_a_provider_is_down() -> None:
         border = dice.choice(district.borders)
@@ -206,7 +270,9 @@ def test_connections_outlive_roams_and_faults_at_random(district: Providers) -> 
             fault = dice.choice(faults)
             print(fault.__name__)
             with district.connections(phone) as recent:
-                fault()
-                net.settle(*district.routers)
-                for made in [lasting, recent]:
-                    made.wait_for_progress(fault.__name__)
+                both = Connections(lasting.each + recent.each)
+                parts = fault in [roam_during_a_cut, roam_while_a_provider_is_down]
+                with both.parted_from_their_exits(fault.__name__) if parts else contextlib.nullcontext():
+                    fault()
+                    net.settle(*district.routers)
+                both.wait_for_progress(fault.__name__)

@@ -10,7 +10,7 @@ from typing import Callable, Iterator
 
 import pytest
 
-from rig import Network, Phone, Router
+from rig import Network, Phone, Router, wait_for
 from rig.border import SERVER, SERVER6
 from rig.open_bug import open_bug, the_bug
 from rig.providers import Providers, connect
@@ -19,6 +19,9 @@ from test_tracking import DEAF_TO_TCP
 TCP_RTO_MAX_MS = 44
 NETLINK_NETFILTER = 12
 FLUSH_TRACKING = struct.pack("IHHIII", 20, 1 << 8 | 2, 1, 1, 0, 0)  # as `conntrack -F` asks
+# As ufw and firewalld set it up.
+STRICT_FIREWALL = """table inet own { chain arriving { type filter hook input priority 0;
+    meta l4proto tcp ct state { invalid, new } drop; }; }"""
 
 
 def change_address(border: Router) -> None:
@@ -85,8 +88,8 @@ def test_a_border_resets_a_connection_whose_translation_it_has_lost(
 @pytest.mark.parametrize("borders", [1, 3])
 def test_a_rebooted_border_resets_a_connection_that_sent_during_its_start(net: Network, borders: int) -> None:
     with doomed_connection(net, borders) as (border, phone, near):
-        # A border resets a segment that it sees again after 2.2 s. If the pauses kept doubling, it would
-        # have to be ready for the one at 6.2 s. Linux can cap them since 6.15.
+        # If the pauses between segments kept doubling, the border would have to be ready for the one at
+        # 6.2 s. Linux can cap them since 6.15.
         with contextlib.suppress(OSError):
             near.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, 2500)
         reboot(border)
@@ -202,7 +205,6 @@ def test_a_listener_in_ipv6_goes_on_after_its_border_has_lost_power(net: Network
 
 
 @pytest.mark.long
-@open_bug("its prods are spent in five seconds, answered or not")
 def test_a_listener_in_ipv6_goes_on_though_it_was_away_when_its_border_lost_power(net: Network) -> None:
     with listener(net, SERVER6) as (district, phone, near, far):
         phone.run("nft -f -", stdin=DEAF_TO_TCP)
@@ -211,8 +213,43 @@ def test_a_listener_in_ipv6_goes_on_though_it_was_away_when_its_border_lost_powe
         time.sleep(15)  # the length of its absence
         phone.run("nft delete table inet deaf")
         far.send(b"news")
-        with the_bug():
-            assert select.select([near], [], [], 40)[0]
+        assert select.select([near], [], [], 40)[0]
+
+
+@pytest.mark.long
+def test_a_lost_connection_is_ended_in_time_though_its_router_restarts(net: Network) -> None:
+    with listener(net, SERVER) as (district, _, near, _far):
+        district.borders[0].kill()
+        net.cut_off(district.borders[0])
+        time.sleep(15)  # of its 40
+        district.lamps[0].stop()
+        district.lamps[0].start()
+        assert select.select([near], [], [], 27)[0]
+
+
+@pytest.mark.parametrize("address", [SERVER, SERVER6], ids=["told", "reached"])
+def test_listeners_behind_a_strict_firewall_outlast_their_borders_reboot(net: Network, address: str) -> None:
+    """A prod with a wrong number would pass for half of them."""
+    district = Providers(net)
+    laptop = district.start()
+    laptop.nft(STRICT_FIREWALL)
+    with contextlib.ExitStack() as stack:
+        made = [[stack.enter_context(end) for end in connect(district.server, address, laptop)]
+                for _ in range(20)]
+        for near, far in made:
+            for sender, receiver in [(near, far), (far, near)]:
+                sender.send(b"?")
+                assert receiver.recv(1) == b"?"
+        wait_for("every acknowledgement", lambda: "timer:(on" not in district.server.run("ss -Htno"))
+        lose_power(district.borders[0 if address == SERVER else 2])
+        for near, far in made:
+            near.settimeout(30)
+            if address == SERVER6:
+                far.send(b"news")
+                assert near.recv(9) == b"news"
+            else:
+                with pytest.raises(ConnectionResetError):
+                    near.recv(9)
 
 
 @pytest.mark.long

@@ -13,15 +13,6 @@ from rig.border import SERVER
 from rig.providers import Providers, connect
 
 
-def fingerprint(port: int, far_port: int) -> int:
-    """As in src/linux/bpf/flows.hpp."""
-    def scattered(value: int) -> int:
-        return value * 0x9e3779b97f4a7c15 % (1 << 64)
-
-    once = scattered(int.from_bytes(socket.inet_aton(SERVER), "big") << 32 | port << 16 | far_port)
-    return (scattered(once ^ once >> 32) >> 32) % ((1 << 20) - 1)
-
-
 def passes(near: socket.socket, far: socket.socket) -> bool:
     near.send(b"?")
     far.settimeout(30)
@@ -31,35 +22,6 @@ def passes(near: socket.socket, far: socket.socket) -> bool:
 def connect_many(stack: contextlib.ExitStack, district: Providers, phone: Phone,
                  count: int) -> list[list[socket.socket]]:
     return [[stack.enter_context(end) for end in connect(district.server, SERVER, phone)] for _ in range(count)]
-
-
-def test_two_connections_with_one_fingerprint_keep_their_own_exits(net: Network) -> None:
-    district = Providers(net)
-    phone = district.start()
-    seen: dict[int, int] = {}
-    twins = next((seen[fingerprint(port, 443)], port) for port in range(10_000, 32_000)
-                 if seen.setdefault(fingerprint(port, 443), port) != port)
-    with contextlib.ExitStack() as stack:
-        listener = stack.enter_context(district.server.socket())
-        listener.bind((SERVER, 443))
-        listener.listen()
-
-        def open_from(port: int) -> tuple[socket.socket, socket.socket]:
-            near = stack.enter_context(phone.socket())
-            near.settimeout(30)
-            near.bind(("", port))
-            near.connect((SERVER, 443))
-            return near, stack.enter_context(listener.accept()[0])
-
-        first = open_from(twins[0])
-        # A SYN takes a new exit only while its fingerprint's is lost.
-        district.borders[0].stop()
-        district.wait_for_exit(phone, *district.borders[1:])
-        second = open_from(twins[1])
-        assert first[1].getpeername()[0] != second[1].getpeername()[0]
-        district.borders[0].start()
-        for connection in [first, second]:
-            assert passes(*connection)
 
 
 def test_a_connection_takes_the_exit_whose_syn_ack_the_phone_took(net: Network) -> None:
@@ -114,7 +76,7 @@ def test_a_border_knows_after_its_restart_which_syn_ack_it_sent(net: Network) ->
         frames = Capture(server, border.name)
         acknowledge(phone, "tcp ackseq set tcp ackseq ^ 0x40000000")  # as if it had taken another border's
         near.send(b"by the wrong border")
-        wait_for("a refusal", lambda: district.lamps[0].number("exits.refusals"))
+        wait_for("a refusal", lambda: any(each.number("kernel_wrong_exit") for each in district.borders))
         assert not frames.received(b"by the wrong border")
 
 
@@ -148,7 +110,7 @@ def test_a_download_that_begins_as_its_borders_next_daemon_takes_over_goes_on(ne
             assert far.recv(1) == b"!"
 
 
-def test_more_connections_than_a_set_holds_outlive_their_router(net: Network) -> None:
+def test_hundreds_of_connections_outlive_their_router(net: Network) -> None:
     district = Providers(net)
     phone = district.start()
     with contextlib.ExitStack() as stack:

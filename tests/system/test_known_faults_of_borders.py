@@ -1,16 +1,11 @@
 """What borders and guards should do, and do not yet."""
 
-import select
 import socket
-import time
-
-import pytest
 
 from rig import Network, wait_for
-from rig.border import SERVER, SERVER6
+from rig.border import SERVER6
 from rig.open_bug import open_bug, the_bug
 from test_border_firewall import online_phone
-from test_forgotten_connections import listener
 from test_guards_fail_closed import CLOSED, district, heard, listening
 
 IPV6_RECVERR = 25
@@ -46,16 +41,3 @@ def test_with_no_way_out_a_question_is_refused(net: Network) -> None:
 
     with the_bug():
         wait_for("an error", is_refused, 13)
-
-
-@pytest.mark.long
-@open_bug("only the daemon knew since when it has waited")
-def test_a_lost_connection_is_ended_in_time_though_its_router_restarts(net: Network) -> None:
-    with listener(net, SERVER) as (district, _, near, _far):
-        district.borders[0].kill()
-        net.cut_off(district.borders[0])
-        time.sleep(15)  # of its 40
-        district.lamps[0].stop()
-        district.lamps[0].start()
-        with the_bug():
-            assert select.select([near], [], [], 27)[0]

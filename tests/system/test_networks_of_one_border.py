@@ -7,7 +7,6 @@ import pytest
 
 from rig import POOL, Network, Node, Router, Transfer, holds_for, wait_for
 from rig.border import POOL6
-from rig.open_bug import open_bug, the_bug
 from rig.providers import Connections, Providers, calling, connect
 
 OFFICE, OFFICE6 = "192.168.7.2", "fd00:7::2"
@@ -111,7 +110,7 @@ class TwoOffices:
         wait_for(f"new connections to reach {host.name}", reaches)
 
 
-@pytest.mark.parametrize("address", [OFFICE, pytest.param(OFFICE6, marks=open_bug("it is in no set"))])
+@pytest.mark.parametrize("address", [OFFICE, OFFICE6])
 def test_a_connection_to_a_network_of_two_borders_keeps_its_exit(net: Network, address: str) -> None:
     two = TwoOffices(net, address)
     near, far = connect(two.office, address, two.phone)
@@ -120,23 +119,19 @@ def test_a_connection_to_a_network_of_two_borders_keeps_its_exit(net: Network, a
         two.wait_to_reach(two.twin)
         for router in [two.second, two.district.lamps[2], two.district.lamps[0]]:
             near.send(b"?")
-            with the_bug():
-                assert select.select([near, far], [], [], 10)[0] == [far] and far.recv(1)
+            assert select.select([near, far], [], [], 10)[0] == [far] and far.recv(1)
             two.phone.roam(router)
 
 
-@open_bug("it is in no set")
 def test_a_call_to_a_network_of_two_borders_keeps_its_exit(net: Network) -> None:
     two = TwoOffices(net, OFFICE)
     with calling(two.office, OFFICE, two.phone) as call:
         call.wait_for_progress("the start")
         two.second.reload(uplink_preference=200)
         two.wait_to_reach(two.twin)
-        with the_bug():
-            holds_for("no other host refuses it", lambda: not call.error, 20)
+        holds_for("no other host refuses it", lambda: not call.error, 20)
 
 
-@open_bug("with one border left for the network, no flow decides the exit")
 def test_a_connection_to_a_network_of_two_borders_waits_while_its_own_lacks_it(net: Network) -> None:
     two = TwoOffices(net, OFFICE)
     near, far = connect(two.office, OFFICE, two.phone)
@@ -144,5 +139,4 @@ def test_a_connection_to_a_network_of_two_borders_waits_while_its_own_lacks_it(n
         two.first.run("ip link set lan0 down")
         two.wait_to_reach(two.twin)
         near.send(b"?")
-        with the_bug():
-            assert not select.select([near], [], [], 28)[0]
+        assert not select.select([near], [], [], 28)[0]

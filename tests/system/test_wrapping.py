@@ -147,6 +147,8 @@ def test_merged_datagrams_are_wrapped_one_by_one(street: Street) -> None:
 
 def test_traceroute_sees_each_router_once_on_the_way_to_an_exit(street: Street) -> None:
     street.walk()
+    wait_for("new pings to take the near border",
+             lambda: seen_as(street.server, street.phone, 0) == "198.51.100.11")
     for address, gateway, routers in [(SERVER, GATEWAY, 3), (SERVER6, GATEWAY6, 4)]:
         for ttl in range(1, routers + 1):
             answer = street.phone.attempt(f"ping -n -c1 -W5 -t{ttl} {address}").stdout

@@ -4,6 +4,7 @@ import contextlib
 import select
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Iterator
 
@@ -15,7 +16,7 @@ from .router import Router
 from .transfer import Transfer
 from .waiting import repeating, wait_for
 
-# Its header alone. However often one is sent, it takes no room among a phone's flows.
+# Its header alone. It leaves by the border that a new TCP connection would take.
 DNS_QUERY = bytes.fromhex("0000 0100 0001 0000 0000 0000")
 
 
@@ -36,10 +37,10 @@ def connect(server: Node, address: str, client: Node) -> tuple[socket.socket, so
     return near, far
 
 
-def seen_as(server: Node, client: Node) -> str | None:
-    """The public address of a new flow, if that is answered at once."""
+def seen_as(server: Node, client: Node, port: int = 53) -> str | None:
+    """The public address of a new flow, if that is answered at once. To another port it is taken for a call."""
     with server.socket(kind=socket.SOCK_DGRAM) as far, client.socket(kind=socket.SOCK_DGRAM) as near:
-        far.bind((SERVER, 53))
+        far.bind((SERVER, port))
         for end in [near, far]:
             end.settimeout(0.1)
         with contextlib.suppress(OSError):
@@ -56,6 +57,7 @@ class Call:
 
     def __init__(self, server: Node, address: str, phone: Node, insists: bool = False) -> None:
         """If it insists, it repeats its first datagram as a handshake does."""
+        self._server = server
         self.near, self.far = (node.socket(family_of(address), socket.SOCK_DGRAM) for node in [phone, server])
         self.far.bind((address, 0))
         self.far.settimeout(5)
@@ -68,10 +70,13 @@ class Call:
         wait_for("the call's first datagram to get out", begin)
         caller = self.far.recvfrom(9)[1]
         self.far.connect(caller)
+        # For the socket that may_move() adds. Until the port was bound, this would have let calls share one.
+        self.far.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         self.client_seen_as: str = caller[0]
         self.error: OSError | None = None
         self.sent = 0
         self.answered: set[int] = set()
+        self.answered_elsewhere = 0
         for end in [self.near, self.far]:
             end.setblocking(False)
 
@@ -84,7 +89,10 @@ class Call:
                     self.far.send(self.far.recv(20))
             with contextlib.suppress(BlockingIOError):
                 while True:
-                    self.answered.add(int(self.near.recv(20)))
+                    if answer := self.near.recv(20):
+                        self.answered.add(int(answer))
+                    else:
+                        self.answered_elsewhere += 1
         except OSError as error:
             self.error = self.error or error
 
@@ -94,6 +102,35 @@ class Call:
                  lambda: self.error or any(number in self.answered for number in range(since, self.sent)))
         # A datagram that left by another border draws "port unreachable".
         assert not self.error, f"the call broke after {after}: {self.error}"
+
+    @contextlib.contextmanager
+    def may_move(self) -> Iterator[None]:
+        """In this block the server also answers other addresses, with nothing, and that is no progress."""
+        def answer() -> None:
+            with contextlib.suppress(BlockingIOError):
+                while True:
+                    others.sendto(b"", others.recvfrom(20)[1])
+
+        with self._server.socket(self.far.family, socket.SOCK_DGRAM) as others:
+            others.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            others.bind(self.far.getsockname())
+            others.setblocking(False)
+            with repeating(answer, 0.02):
+                yield
+
+    def wait_to_move(self) -> None:
+        before = self.answered_elsewhere
+        wait_for("the call to go on by another border", lambda: self.answered_elsewhere > before)
+
+    def wait_to_go_back(self, after: str) -> None:
+        """For a second on end, every datagram must come from the address that began the call."""
+        def stays() -> bool:
+            before = self.answered_elsewhere
+            self.wait_for_progress(after)
+            time.sleep(1)
+            return self.answered_elsewhere == before
+
+        wait_for(f"the call to stay at its exit after {after}", stays)
 
     def close(self) -> None:
         self.near.close()
@@ -114,6 +151,17 @@ class Connections:
     def wait_for_progress(self, after: str) -> None:
         for connection in self.each:
             connection.wait_for_progress(after)
+
+    @contextlib.contextmanager
+    def parted_from_their_exits(self, by: str) -> Iterator[None]:
+        """The calls may move in this block, which must mend what it breaks. They must then go back."""
+        calls = [call for call in self.each if isinstance(call, Call)]
+        with contextlib.ExitStack() as stack:
+            for call in calls:
+                stack.enter_context(call.may_move())
+            yield
+            with ThreadPoolExecutor(len(calls)) as threads:
+                list(threads.map(Call.wait_to_go_back, calls, [by] * len(calls)))
 
 
 class Providers:
@@ -158,6 +206,18 @@ class Providers:
         wait_for(f"new flows to leave by {[border.name for border in borders]}",
                  lambda: seen_as(self.server, client) in list(map(self.public_address, borders)))
         return time.monotonic() - start
+
+    def wait_for_exit_of_calls(self, client: Node, *borders: Router) -> float:
+        """And then for that of other flows. Calls are not shared by load, and follow a roam only after 5 s."""
+        start = time.monotonic()
+        wait_for(f"new calls to leave by {[border.name for border in borders]}",
+                 lambda: seen_as(self.server, client, 0) in list(map(self.public_address, borders)))
+        self.wait_for_exit(client, *borders)
+        return time.monotonic() - start
+
+    def mend_links(self) -> None:
+        for link in self.net.links:
+            link.mend()
 
     @contextlib.contextmanager
     def connections(self, client: Node) -> Iterator[Connections]:
