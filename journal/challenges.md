@@ -27,6 +27,7 @@ An address whose claim was ended may be claimed again by its first phone, at a r
 with no generation, which loses to the first. Without the first of those the model finds a lost lease in 20,000 states.
 
 A sleeper with two leases is taken to use the later. That is wrong for an idle dual-stack phone that was given a second lease for its prefix, and for a clone. It costs them an address only if another phone is using it too.
+Two histories give the routers the same claims and the same silence. In one the phone left its first address, and its rival must keep it. In the other it kept the first for IPv4, or its clone did, and the rival must renumber.
 
 On the same 500 explorer seeds:
 

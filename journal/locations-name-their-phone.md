@@ -54,6 +54,8 @@ The price is that a location which catch-up brings later than that is not held. 
 The 3 s from the merge let a rival take a firm lease's packets in any longer merge. Now the router that is asked always answers, by a later location or by conceding, and the 3 s are only for one that is in reach and silent.
 The limit from the merge is gone, with its time for every anchor. `LaggingSide.HoldsDoNotAddUpAlongAPathIfTheHostConcedes` has eight routers in a line.
 
+Plain routes had the same 3 s, from when their link came up, and nobody can be asked about one. They now count from when that link's claims have nearly all crossed.
+
 The same hold mends a merge after a power cut. One side's clock is then behind, so a phone that crossed to it has a lower version than its old location, which took its route for 0.2 s.
 
 | Which locations to hold | Outcome |

@@ -1,5 +1,7 @@
 #include "roaming/host_routes.hpp"
 
+#include "table/slices.hpp"
+
 namespace tidemesh::roaming {
 
 namespace {
@@ -9,6 +11,8 @@ constexpr Duration kTimeToAnswer = 2s;
 // As long as a trail, and so over before its anchor can be forgotten.
 constexpr Duration kInheritedFor = 5min;
 constexpr Duration kClockError = 1s;
+constexpr Duration kClaimsSpread = 3s;
+constexpr Duration kLongestMerge = 30s;
 
 }  // namespace
 
@@ -37,12 +41,11 @@ std::optional<Ipv4> HostRoutes::address_of(const Prefix& prefix) const {
 }
 
 void HostRoutes::on_neighbour_up(mesh::NeighbourId neighbour) {
-  if (!anchored()) merging_until_[neighbour] = context_.now + table::Usurpers::kLongestHold;
+  if (!anchored()) merges_[neighbour] = {context_.now, context_.now};
 }
 
 bool HostRoutes::may_be_rival(mesh::NeighbourId neighbour, const Prefix& prefix, RouterId origin) const {
-  const auto merging = merging_until_.find(neighbour);
-  if (merging == merging_until_.end() || context_.now >= merging->second) return false;
+  if (!merges_.contains(neighbour)) return false;
   const auto address = address_of(prefix);
   const auto holder =
       address && context_.settings.pool.leasable(*address) ? table_.firm_holder(*address) : std::nullopt;
@@ -245,7 +248,18 @@ void HostRoutes::release(const Move& move) {
     follow(move.address, location);
 }
 
+// The rival's router retracts its route once it has the firm claim, so that is given time to get there.
+void HostRoutes::end_merges() {
+  for (auto& [neighbour, merge] : merges_) {
+    if (context_.now < merge.behind + 1s || context_.now >= merge.began + kLongestMerge) continue;
+    if (flood_.claims_apart(neighbour) > table::kSliceRecords) merge.behind = context_.now;
+  }
+  std::erase_if(merges_,
+                [&](const auto& entry) { return context_.now >= entry.second.behind + kClaimsSpread; });
+}
+
 void HostRoutes::poll() {
+  end_merges();
   for (auto entry = held_.begin(); entry != held_.end();) {
     auto& [anchor, held] = *entry;
     for (const auto mark = vouched(anchor); mark && !held.empty() && held.back().seq <= *mark;

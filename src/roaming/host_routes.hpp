@@ -50,6 +50,12 @@ class HostRoutes {
   void poll();
 
  private:
+  struct Merge {
+    Time began;
+    Time behind;  // when many claims were last seen to have that link still to cross
+  };
+
+  void end_merges();
   bool anchored() const { return context_.settings.routes == RouteMode::anchored; }
   void await_next_hop(Ipv4 address, Anchor anchor);
   void disinherit(Anchor anchor);
@@ -71,7 +77,7 @@ class HostRoutes {
   Timer provisional_end_;
   std::map<Anchor, std::vector<Ipv4>> inherited_;  // forwarded with no location, unless one has come since
   Timer inherited_end_;
-  std::map<mesh::NeighbourId, Time> merging_until_;  // one at most for each neighbour
+  std::map<mesh::NeighbourId, Merge> merges_;  // with plain routes
   // Dropped until their anchors have a next hop again.
   std::map<Ipv4, Anchor> off_trail_;
   std::set<std::pair<Anchor, Ipv4>> off_trail_by_anchor_;

@@ -86,12 +86,23 @@ TEST_F(SlowReturnOfPower, TheFirstRouterDoesNotWaitForTheLast) {
   EXPECT_TRUE(posts[0].router->status().ready);
 }
 
-struct LongMerge : Street {
-  LongMerge() : Street(12) {}
+struct LongMerge : Street, testing::WithParamInterface<RouteMode> {
+  LongMerge() : Street(12) {
+    configure = [](Settings& chosen) { chosen.routes = GetParam(); };
+    cut_power();
+    run(5s);
+  }
+  std::optional<RouterId> route_at(size_t index, const Phone& to) const {
+    if (GetParam() == RouteMode::anchored) return lease(index, to).location.value().router;
+    for (const RouteView& route : posts[index].router->routes()) {
+      if (route.via && route.prefix == Prefix::of(to.address, 32)) return route.router;
+    }
+    return std::nullopt;
+  }
 };
 
 // The firm lease is the last of many to cross, and the rival's location comes seconds after the merge.
-TEST_F(LongMerge, ARivalGetsNoPacketsOfAFirmLeaseThatHasYetToCross) {
+TEST_P(LongMerge, ARivalGetsNoPacketsOfAFirmLeaseThatHasYetToCross) {
   cut(9);
   posts[0].disk = disk_with_leases(0, 60'000);
   start(0);
@@ -107,12 +118,11 @@ TEST_F(LongMerge, ARivalGetsNoPacketsOfAFirmLeaseThatHasYetToCross) {
   ASSERT_TRUE(posts[11].router->leases(winner.mac).empty());
   Phone& rival = stranger(2, winner.address);
   roam(rival, 11);
-  const bool misdelivered = run_until(3s, [&] {
-    const auto location = lease(9, winner).location;
-    return hosts(11, rival) && location && location->router == posts[11].router->status().id;
-  });
-  EXPECT_FALSE(misdelivered);
+  ASSERT_TRUE(hosts(11, rival));
+  EXPECT_FALSE(run_until(3s, [&] { return route_at(9, winner) != posts[0].router->status().id; }));
 }
+
+INSTANTIATE_TEST_SUITE_P(Routes, LongMerge, testing::Values(RouteMode::anchored, RouteMode::plain));
 
 }  // namespace
 }  // namespace tidemesh::roaming::test
