@@ -67,6 +67,8 @@ int run(int count, char** arguments) {
   app.add_flag("--roomy", bounds.roomy, "The pool counts as large");
   app.add_flag("--crowded", bounds.crowded, "The pool counts as tight, though not small")
       ->excludes("--roomy");
+  app.add_flag("--brief", bounds.brief, "Leases last two minutes")
+      ->excludes("--roomy", "--crowded", "--ages");
   app.add_flag("--unlisted", bounds.unlisted, "New leases start as tentative")->excludes("--roomy");
   app.add_flag("--unguarded", bounds.unguarded, "A late ending is taken though a claim has come since");
   app.add_option_function<std::string>(

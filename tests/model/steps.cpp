@@ -409,7 +409,7 @@ World first_world(const Bounds& bounds) {
     settle(world, bounds);
   }
   Turn(world, bounds, 0).router().ready = !bounds.unready;
-  pass(world, bounds, bounds.late ? 1h - 1s : 3s);
+  pass(world, bounds, bounds.late ? (bounds.brief ? kBriefLease : 1h) - 1s : 3s);
   if (bounds.unheard) {
     request(world, bounds, 0, 1, Kind::renewing, address_at(0));
     settle(world, bounds);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "model/hash.hpp"
+#include "model/steps.hpp"
 
 namespace tidemesh::model {
 namespace {
@@ -51,6 +52,8 @@ const Settings& Turn::settings() const {
   static const Settings kTight = settings_for("100.64.0.0/28");
   static const Settings kRoomy = settings_for("100.64.0.0/14");
   static const Settings kCrowded = settings_for("100.64.0.0/19");
+  static const Settings kBrief{.pool = kTight.pool, .lease = kBriefLease};
+  if (bounds_.brief) return kBrief;
   if (bounds_.crowded) return kCrowded;
   return bounds_.roomy ? kRoomy : kTight;
 }
@@ -77,6 +80,15 @@ void Turn::update_routes() {
     rules().steward.on_rejoined(*this, id);
     at_once_.emplace_back([this] { rules().steward.on_timeout(*this); });
   }
+}
+
+// Only after a cut does a router know that it is behind. News in a whole fragment may be on its way unseen.
+bool Turn::in_step() const {
+  for (Index other = 0; other < kRouters; ++other) {
+    const auto news = [&](const Claim& record) { return is_news(world_, other, index_, record); };
+    if (bounds_.unheard && std::ranges::any_of(world_.routers[other]->table, news)) return false;
+  }
+  return ready();
 }
 
 table::ClaimList Turn::claims_at(Ipv4 address) const {

@@ -15,6 +15,7 @@ using table::Claim;
 inline constexpr size_t kRouters = 3;
 inline constexpr size_t kPhones = 3;
 inline constexpr uint32_t kAddresses = 2;
+inline constexpr Seconds kBriefLease = 2min;
 using Index = uint8_t;
 
 // How often each thing may happen in one run. Within that, every order is searched.
@@ -51,6 +52,7 @@ struct Bounds {
   bool rebooted = false;   // that router has been off for some seconds since, in which a resident has renewed
   bool unheard = false;    // the late lease has been renewed beyond that router's cut, and has run out there
   bool unready = false;    // and has yet to become ready
+  bool brief = false;      // leases are shorter than the long rest
   bool roomy = false;      // the pool counts as large
   bool crowded = false;    // the pool counts as tight, though not small
   bool unlisted = false;   // no access point lists the phones, so their new leases are tentative
