@@ -43,7 +43,8 @@ BREAKS = [
     Break("claim_for_a_frame", "lease_saved", "never asked for", "static-address", "roaming/entitlement.cpp",
           "entitled.push_back(address);",
           "OLD if (BROKEN && station.use.standing(address).unclaimed()) const_cast<table::Table&>(table_)"
-          ".publish({.until = context_.now + 1min, .address = address, .phone = station.phone});"),
+          ".publish({.until = context_.now + 1min, .address = address, .renewed = table_.clock().now(),"
+          " .phone = station.phone, .length = 1min});"),
     Break("drop_flooded_leases", "lease_known", "lacks", "reordering", "table/claims.cpp",
           "bool superseded = false;",
           "OLD if (BROKEN && log.origin != kSelf && record.address.value % 2) return false;"),
