@@ -27,3 +27,5 @@ and 108 phones took a second address in place of 92. The two scenarios are the t
 **Expected to fail.** `firm-lease-in-a-fragment-that-never-knew-ten`. Two routers see the same frames and messages in two histories. In one they are the whole district, and a tentative loser was
 out of range for 11 s: it must be refused. In the other there are ten more, which they have never heard, and those made its lease firm: it must not be. An INIT-REBOOT does not say how long the lease was.
 Silence would be right in the second, and would leave every such loser in a small district untold.
+
+**In 0.6** a small fragment [trusts no stay](../challenges.md#no-nak-in-a-small-fragment-of-a-larger-district), and `promoted-phone-returns-asleep` holds.

@@ -35,3 +35,5 @@ A winner with only IPv6 never gives way, as the record's tester (a model) showed
 
 At first any later lease counted. So a request that was repeated during a slow save made a phone forfeit the very lease that it got, as the tester of this fix (a model) showed. The router now notes which address it gave
 (`ARepeatedDiscoverDoesNotForfeitTheLeaseThatItGets`).
+
+**In 0.6** [a challenge](../challenges.md) replaced the rules for a winner that may be unused, and mended the conflicts that are called open above.

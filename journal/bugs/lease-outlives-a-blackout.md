@@ -50,3 +50,5 @@ One wrong clock among right ones could be seen, but no message carries a wall cl
 **Still open: another era.** The same tester gave the dead lease's side an earlier power cut in the split. Only that side then has a landmark of its era, and none of its routers has either phone, so no clock counts. 0.5.0 has no such rule at all.
 To let any router that can date it act would bring back the bystander's wrong clock. One chosen router, such as the owner, may be on the other side, or be heard too late. Landmarks would have to travel, which is a new message.
 `LetNoDeadLeaseOfAnotherEraBeatItsRival` is expected to fail, and holds without the earlier power cut.
+
+**In 0.6** [a challenge](../challenges.md) replaced the rules for a winner that may be unused, and mended the conflicts that are called open above.

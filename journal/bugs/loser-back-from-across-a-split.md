@@ -32,3 +32,5 @@ But Linux's radios send [a layer 2 update](../returns-rivals-and-strangers.md#a-
 `promoted-phone-returns-asleep` and `loser-returns-unnoticed-after-asking` hold as `*-with-updates`, and `test_a_listed_sleeper_is_known_to_have_returned_by_its_layer_2_update` has real daemons.
 With radios that send none, the histories above stand. So do those of `loser-that-slept-through-its-renewal` with any radio:
 the router throws the phone off, and an association follows, whether it slept here or has just come back promoted.
+
+**In 0.6** a small fragment [trusts no stay](../challenges.md#no-nak-in-a-small-fragment-of-a-larger-district), and `promoted-phone-returns-asleep` holds.

@@ -30,3 +30,5 @@ With stalls only in daemons, the second rule would separate them in a district w
 The grant was made before the cut was noticed, and so by reading waited in the link's stream, which resumes after an outage of up to 60 s. It crossed 8 ms ahead of its ending, and the rival's router acted at once.
 There the rival keeps its address, since the ending comes before its next request. `released-lease-crosses-before-its-ending` is expected to fail. It does on 20 seeds of 20, and on none if the grant is 3 s later.
 A wait before every eviction would cover it, but the rival's router cannot tell that more is on its way. No fix was tried.
+
+**In 0.6** [a challenge](../challenges.md) replaced the rules for a winner that may be unused, and mended the conflicts that are called open above.
