@@ -9,7 +9,7 @@ After `revoke`, a thief still got in by three ways, each shown by a test that wa
 - The sent key was saved only in `state_dir`. With a late or lost disk, the router used the stolen key from `key_file`.
 
 Five mechanisms guessed who might still use which key: `members_only_keys`, `added_keys`, `exposed_key`, `age_of` and
-`shut_out`. The overlap also had no end until the router held every copy, and was saved through restarts.
+`shut_out`.
 
 ## The options
 
@@ -31,7 +31,7 @@ once the member signs with the new key. That needs no clock, and is the same for
 ## What follows from it
 
 - Muting stalls the stream that carries the records, so the muted member is handed its copy in a Hello, as an outsider is.
-- No link outlasts a restart, so outgoing keys are not saved. The overlap ends after a minute at most, and `Replicator::copying` is gone.
+- The overlap runs from the last copy's arrival, so `Replicator::copying` is gone.
 - No key in `key_file` is used beside a sent one, so nothing need list retired or exposed keys. The price is that only `revoke` can
   change the key after a theft.
 - The sent key is also saved beside the configuration. So a recovered router whose `state_dir` was emptied still has an earlier sent
@@ -40,9 +40,19 @@ once the member signs with the new key. That needs no clock, and is the same for
 - A router that has the change and all its copies, but not the key, cannot keep a thief out. It raises the portal's wall for every
   phone. Waiting for all the copies, and not for a timer, keeps that from blinking while its own is on the way.
 
+## A wrong step
+
+I first ended the overlap after a minute in any case, and saved no outgoing key. That brought back an old bug: a router
+that hears a few Hellos across a split takes the key alone, and then loses its own side. The script that had found that bug
+still passed, since it looks after 15 s, and I saw the fault only by reading it. It now has a test in the project,
+`test_a_router_that_got_only_its_own_copy_stays_with_its_side`.
+
+Such a router is not joined to the district, or copies would be arriving. So after 10 s with no new record it heeds members
+again, and the next record mutes them. Asking instead whether some neighbour has the new key fails for two such routers side by side.
+
 ## What remains
 
-A router that has not been sent the key believes the thief, and brings along what it was told. It cannot tell that history from one
+A router that the order has not reached in full believes the thief, and brings along what it was told. It cannot tell that history from one
 with no theft. Routes that a muted thief announced earlier stand until the overlap ends.
 
 A router that is given its own revocation is cut off as soon as a neighbour has the key. With over 1,024 routers, that neighbour may

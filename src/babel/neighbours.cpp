@@ -131,9 +131,11 @@ void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, By
   if (multicast) take_handed(*tlvs);
   // Its sender may be a thief, so it opens no link and says nothing. It only keeps a member's link alive, and
   // phones' packets flowing, until that member has been handed the new key.
-  const bool muted = has_only_outgoing_key(from, to, *envelope);
-  if (muted && multicast) hand_records(*interface, *tlvs);
-  if (muted && !is_open_to_member(from, *tlvs)) return note_stranger(from, "babel_bad_mac", "different key");
+  const bool outgoing = has_only_outgoing_key(from, to, *envelope);
+  const bool muted = outgoing && !context_.settings.heeds_outgoing_keys;
+  if (outgoing && multicast) hand_records(*interface, *tlvs);
+  if (outgoing && !is_member(from, *tlvs, muted))
+    return note_stranger(from, "babel_bad_mac", "different key");
   if (from.address == interface->address())
     return note_stranger(from, "babel_same_address", "has this router's link-local address");
 
@@ -217,11 +219,12 @@ bool Neighbours::has_only_outgoing_key(const NextHop& from, const Ipv6& to, cons
   return !authentic(current, from.address, to, envelope);
 }
 
-bool Neighbours::is_open_to_member(const NextHop& from, const std::vector<Tlv>& tlvs) const {
+bool Neighbours::is_member(const NextHop& from, const std::vector<Tlv>& tlvs, bool on_open_link) const {
   const auto known = std::ranges::find(table_, from, &Neighbour::at);
+  const RouterId linked = known != table_.end() && known->open ? known->link.id() : RouterId{};
   const auto* sender = babel::find<Identity>(tlvs);
-  return known != table_.end() && known->open && (!sender || sender->id == known->link.id()) &&
-         context_.is_member(known->link.id().hardware());
+  const RouterId id = sender ? sender->id : linked;
+  return (id == linked || !on_open_link) && id != RouterId{} && context_.is_member(id.hardware());
 }
 
 // A switch may change the MAC's algorithm, and a router that missed it must still hear of

@@ -189,6 +189,32 @@ def test_a_router_whose_disk_is_late_keeps_a_revoked_one_out(net: Network) -> No
     assert [each["note"] for each in late.ctl("neighbours")] == ["different key"]
 
 
+@pytest.mark.long
+def test_a_router_that_got_only_its_own_copy_stays_with_its_side(net: Network) -> None:
+    thief, desk, edge, far = routers = net.line(4)
+    operator, gap = Operator(desk), net.links[1]
+    operator.start_and_enrol(net, *routers)
+    gap.cut()
+    wait_for("the split", lambda: desk.number("routers") == 2)
+    revoke(operator, thief, desk)
+    # Hellos cross, but no link can open.
+    edge.run("nft -f -", stdin=f"""table inet poor {{ chain in {{ type filter hook input priority 0;
+        iifname "to-{desk.name}" udp dport 6696 ip6 daddr != ff02::1:6 drop; }}; }}""")
+    gap.mend()
+    edge.daemon.wait_for_output("has sent a new key")
+    gap.cut()
+    edge.stop()
+    net.start(edge)
+    net.settle(edge, far)
+    far.ctl("admit", VICTIM)
+    wait_for("its neighbour's word", lambda: bool(edge.ctl("admissions")))
+    edge.run("nft delete table inet poor")
+    gap.mend()
+    for router in [edge, far]:
+        router.daemon.wait_for_output("old key is no longer accepted")
+    net.settle(desk, edge, far)
+
+
 def test_a_district_that_has_lost_the_sent_key_lets_no_phone_out_until_it_is_sent_another(net: Network) -> None:
     desk, thief = net.line(2, isolate_phones=False)
     operator = Operator(desk)

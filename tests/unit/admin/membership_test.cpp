@@ -114,6 +114,18 @@ TEST_F(SignedDistrict, AnOutgoingKeyKeepsAMembersLinkAliveButCarriesNoWordOfIt) 
   EXPECT_LT(admitted_until(at(2), visitor(3)), net_.now());
 }
 
+TEST_F(SignedDistrict, AnOutgoingKeyThatIsHeededIsOnlyForMembers) {
+  for (size_t router = 0; router < net_.size(); ++router)
+    give({records::member_record(hardware_of(router), {.revoked = router == 3}, 1)});
+  take_new_key(2);
+  net_.context(2).settings.heeds_outgoing_keys = true;
+  net_.run(1s);
+  for (const size_t router : {1, 3}) admit(at(router), visitor(router), 1h);
+  net_.run(20s);
+  EXPECT_GT(admitted_until(at(2), visitor(1)), net_.now());
+  EXPECT_LT(admitted_until(at(2), visitor(3)), net_.now());
+}
+
 TEST_F(SignedDistrict, AThiefWithAMembersIdCannotUseAnOutgoingKey) {
   constexpr uint32_t kFarMember = 99;
   give({records::member_record(kFarMember, {}, 1)});
@@ -201,7 +213,7 @@ TEST_F(SignedDistrict, AMemberWithAnotherKeyIsHandedItsSealedKeyUnlessItIsRevoke
   EXPECT_FALSE(find_sealed_key(at(3), late));
 }
 
-TEST_F(SignedDistrict, TheLastOf1200SealedKeysCrossesALinkWellWithinTheLongestOverlap) {
+TEST_F(SignedDistrict, TheLastOf1200SealedKeysCrossesALinkWithinHalfAMinute) {
   const records::DistrictKey key{7, {1, 2, 3}};
   Record sealed = sealed_for(0, key);
   constexpr uint32_t kLast = 1200;

@@ -60,12 +60,22 @@ TEST_F(KeyRingTest, TheOldKeyIsOutgoingForTheOverlapAndThenOnlyTheSentOneIsUsed)
   EXPECT_EQ(ring->settings().outgoing_keys, 0U);
 }
 
-TEST_F(KeyRingTest, TheOverlapWaitsForTheNeighboursCopiesButOnlyForAMinute) {
-  send({1, kSent}, kOperator, 2);
-  run(59s);
+TEST_F(KeyRingTest, MembersAreHeededAgainWhileNoMoreCopiesComeEvenThroughARestart) {
+  send({1, kSent}, kOperator, 3);
+  EXPECT_FALSE(ring->settings().heeds_outgoing_keys);
+  run(KeyRing::kOverlap);
+  EXPECT_TRUE(ring->settings().heeds_outgoing_keys);
+  disk.finish();
+  ring = std::make_unique<KeyRing>(disk, folder_, copies_, configured);
+  ring->start(kRouter);
+  run(0s);
+  EXPECT_TRUE(ring->settings().heeds_outgoing_keys);
+  run(1h);
   EXPECT_THAT(keys(), ElementsAre(kSent, kStolen));
-  run(1s);
-  EXPECT_THAT(keys(), ElementsAre(kSent));
+  EXPECT_EQ(ring->settings().outgoing_keys, 1U);
+  router->set.merge(records::passed_on_key({1, kSent}, kRouter + 1, ring->public_key().value()).value());
+  run(0s);
+  EXPECT_FALSE(ring->settings().heeds_outgoing_keys);
 }
 
 TEST_F(KeyRingTest, TheOverlapRunsFromTheLastCopy) {
@@ -99,8 +109,7 @@ TEST_F(KeyRingTest, AChangeThatTheOperatorDidNotSignShutsNothing) {
 
 TEST_F(KeyRingTest, CopiesTheSentKeyThatAnEarlierReleaseSaved) {
   disk.finish();
-  write("keys", fmt::format("district {} 1\nretired {}\noutgoing {}\n", to_hex(kSent), to_hex(kStolen),
-                            to_hex(kStolen)));
+  write("keys", fmt::format("district {} 1\nretired {}\n", to_hex(kSent), to_hex(kStolen)));
   boot();
   EXPECT_THAT(keys(), ElementsAre(kSent));
   std::filesystem::remove(std::string(folder_) + "/keys");
