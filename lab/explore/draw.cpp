@@ -8,7 +8,6 @@
 #include "explore/exits.hpp"
 #include "scenario/district.hpp"
 #include "scenario/tidy.hpp"
-#include "scenario/truth.hpp"
 
 namespace tidemesh::lab {
 namespace {
@@ -64,13 +63,6 @@ void draw_residents(Scenario& scenario, Random& random) {
   }
 }
 
-bool begins_whole(const Scenario& scenario) {
-  const Truth truth(scenario);
-  std::set<RouterIndex> fragments{kNone};
-  for (const RouterIndex router : all_routers(scenario)) fragments.insert(truth.fragment(router));
-  return fragments.size() <= 2;
-}
-
 }  // namespace
 
 Scenario draw_scenario(uint64_t seed, uint32_t most_routers, Mix mix) {
@@ -91,8 +83,7 @@ Scenario draw_scenario(uint64_t seed, uint32_t most_routers, Mix mix) {
   draw_links(scenario, random);
   draw_residents(scenario, random);
   tell_stories(scenario, mix, random);
-  // Routers that have never heard of a border cannot tell its calls from new ones (docs/promises.md).
-  scenario.nat = (mix == Mix::exits || random.chance(0.8)) && begins_whole(scenario);
+  scenario.nat = mix == Mix::exits || random.chance(0.8);
   if (mix == Mix::exits || (mix == Mix::all && random.chance(0.25))) tell_exits(scenario, random);
   if (mix == Mix::exits) mislead_routers(scenario, random);
   for (Step& step : scenario.steps) {

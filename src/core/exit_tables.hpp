@@ -34,6 +34,7 @@ struct ExitOutlook {
   std::array<bool, 2> any_in_reach{};  // IPv6, then IPv4
   bool several = false;
   bool translated = false;  // by some border, in IPv4
+  Time lost_at;             // when a border last ceased to be fit for new flows
 };
 
 // As bpf::fingerprint_of makes it.

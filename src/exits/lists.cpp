@@ -78,14 +78,16 @@ void Lists::on_arrived(Ipv4 address, Mac phone, bool newcomer) {
   const table::Location last = table_.location(address);
   for (size_t place = 0; place < last.exits.size() && !last.retired && !newcomer; ++place) {
     const Listed listed{last.exits[place], now + kSpread - table_.age(last), now};
-    if (!borders_of(listed).empty()) guest.list.push_back(listed);
+    const bool known = !borders_of(listed).empty();
+    if (!known) guest.strange_until = now + kLongestSplit;
+    // A router that has just started may be about to hear of it.
+    if (known || now < context_.started + kLongestSplit) guest.list.push_back(listed);
   }
+  if (!newcomer && !last.known()) guest.strange_until = now + kLongestSplit;
   // Its last router may have had to use a border before it could list it.
   const bool in_doubt = !known_home(guest, true) || (borders_.best(false) && !known_home(guest, false)) ||
                         outlook_.changed_at() > now - kMerge;
   if (in_doubt && !newcomer) guest.wide_until = now + kMerge;
-  if (!newcomer && (!last.known() || guest.list.size() < last.exits.size()))
-    guest.strange_until = now + kLongestSplit;
   // Hints from an earlier visit must not pass for this one's.
   const auto revision = static_cast<uint32_t>(mix(context_.id.value + ++arrivals_));
   for (Stops& stops : guest.plan) stops.revision = revision;

@@ -94,12 +94,12 @@ void Outlook::on_borders_changed() {
   for (const mesh::Borders::Entry& entry : borders_.all()) {
     const auto [place, is_new] = known_.try_emplace(entry.exit);
     Known& known = place->second;
-    const std::array before = known.fitness;
     for (const bool v4 : {false, true}) {
       Fitness& fitness = known.fitness.at(v4 ? 1 : 0);
-      fitness = fitness_of(entry, v4, is_new || fitness != Fitness::none);
+      const Fitness last = std::exchange(fitness, fitness_of(entry, v4, is_new || fitness != Fitness::none));
+      if (fitness < last) lost_at_ = now;
+      if (fitness != last) changed_at_ = now;
     }
-    if (known.fitness != before) changed_at_ = now;
     if (!borders_.serves(entry.exit, false) && !borders_.serves(entry.exit, true)) {
       known.stopped = std::min({known.stopped, entry.lost, now});
     } else {
@@ -117,7 +117,7 @@ void Outlook::on_borders_changed() {
   const auto unlisted = [&](ExitId exit) { return !known_.contains(exit); };
   several_ = known_.size() + std::ranges::count_if(borders_.absent(), unlisted) > 1;
   tables_.set_outlook(
-      {{borders_.best(false).has_value(), borders_.best(true).has_value()}, several_, translated_});
+      {{borders_.best(false).has_value(), borders_.best(true).has_value()}, several_, translated_, lost_at_});
   tell_watchers();
 }
 

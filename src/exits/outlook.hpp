@@ -55,6 +55,7 @@ class Outlook {
   std::map<ExitId, Known> known_;  // as Borders::all()
   std::vector<std::function<void()>> watchers_;
   Time changed_at_ = Time::min();
+  Time lost_at_;
   bool several_ = false;
   bool translated_ = true;
 };

@@ -99,7 +99,8 @@ INLINE __u32 course_of_datagram(const Packet& packet, const Stops& stops, Hint& 
   const bool stranded = stops.borders[0] == 0 && !has_default_route(packet);
   if (!stranded || now - hint.used > kPause) hint.end_wait();
   if (stranded) refuse_here(hint, now);
-  if (stops.borders[0] == 0) return hint.ended ? kEnded : 0;
+  // A kernel with no border in sight may still have the way to one, as after a restart.
+  if (stops.borders[0] == 0) return hint.ended ? kEnded : hint.confirmed * hint.exit;
   if (hint.confirmed && hint.revision == stops.revision && now - hint.used < kLife && stops.has(hint.exit))
     return hint.exit;
   hint.confirmed = false;

@@ -18,7 +18,10 @@ struct Claim {
 // them agree on one. Gives that exit, or 0.
 INLINE __u32 marked_exit(const Binding* binding) {
   constexpr __u32 kMarkLife = kBeatsPerSecond;
-  return binding != nullptr && current_beat() - binding->born < kMarkLife ? binding->number : 0;
+  const __u32 now = current_beat();
+  return binding != nullptr && now - binding->born < lesser(kMarkLife, now - tables.steering.marks_from + 1)
+             ? binding->number
+             : 0;
 }
 
 INLINE Claim claim_datagram(__u64 from, __u64 fingerprint, Claim claim) {

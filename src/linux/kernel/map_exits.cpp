@@ -74,6 +74,7 @@ Buffer keep_alive(Bytes pseudo_header, const TcpEnds& ends) {
 void MapExits::set_outlook(const ExitOutlook& outlook) {
   for (const int family : {0, 1})
     publish(steering_.in_reach[family], outlook.any_in_reach.at(family) ? 1 : 0);
+  publish(steering_.marks_from, beat_before(outlook.lost_at, 0s));
   publish(steering_.has_peers, outlook.several ? 1 : 0);
   publish(steering_.adopts_ipv4, outlook.translated ? 0 : 1);
 }
