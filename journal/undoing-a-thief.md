@@ -47,7 +47,7 @@ An [earlier fix](bugs/later-order-is-undone.md#two-blackouts-with-no-wall-clock)
 
 `tidemeshctl` dates a ban or an unban by its own clock, as it does `enrol` and `revoke`. It also signed the voiding of any ban that the router drafted. Now a voided ban must have the operator's signature, and be that phone's or have a signed pardon.
 
-**Open, by reading.** A hostile router can draft a new ban under the name of another phone's, which replaces that one. The tool could draw the names, but then lifted names would never join into spans.
+**Open, by reading.** A hostile router can draft a new ban under the name of another phone's, which replaces that one. The tool could draw the names, but then lifted names would never join into spans. `NoBanIsSignedUnderTheNameOfAnotherPhones` is expected to fail.
 
 With no operator's key, every router's bans and switches used to count. That was [listed as a limit](limits-of-orders.md), but it was a default. Routers now refuse them, unless `unsigned_orders` is set. Bans on a disk still open and hold.
 

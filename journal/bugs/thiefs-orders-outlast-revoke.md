@@ -1,5 +1,7 @@
 # What a thief admitted or ended outlasted `revoke` (in part open)
 
+0.6 [undoes them another way](../undoing-a-thief.md), which says what is still open.
+
 **Found by** the author of `revoke` (a model), who [left it open](../stolen-lamppost.md#left-open). A stolen router admitted phones for a year and ended others' admissions, and all that stayed. In a district that followed the README it could also ban phones and become a border.
 
 **Cause.** An admission did not say who gave it, and replaced the one before without a trace. The README set up no operator's key.

@@ -156,7 +156,9 @@ std::optional<std::vector<Record>> read_notices_file(Bytes file) {
 bool load_notices_file(RecordSet& records, Bytes file) {
   const std::optional<std::vector<Record>> all = read_notices_file(file);
   if (!all) return false;
-  for (const Record& record : *all) records.merge(record);
+  for (const Record& record : *all) {
+    if (!record.expires()) records.merge(record);
+  }
   return true;
 }
 

@@ -85,17 +85,20 @@ void RecordSet::hear_clock(Duration reading, const Stamp& stamp, std::span<const
 
 void RecordSet::redate_orders(Duration last_jump) {
   const Jump jump{last_jump, std::exchange(beyond_drift_, 0s)};
+  std::vector<uint64_t> phones;
   records_.revise(UINT32_MAX, [&](Record& record) {
     if (!record.is_admission_order()) return true;
     if (const std::optional<Record> moved = redated_order(*this, record, jump)) {
       account(record, -1);
       record = *moved;
+      if (!record.is_admission()) phones.push_back(record.name.subject);
       account(record, 1);
       for (Watcher* watcher : watchers_) watcher->on_record(record);
     }
     record.dated = record.dated || is_dated(*this, record);
     return true;
   });
+  for (const uint64_t phone : phones) retry_overruled(phone);
 }
 
 Second RecordSet::after(Seconds length) {
@@ -165,8 +168,11 @@ bool RecordSet::merge(const Record& record) {
     return true;
   }
   if (!record.well_formed() || (record.expires() && record.ends <= horizon_)) return false;
-  if (record.is_admission_order()) return take_order(record);
-  return record.void_from ? take_span(record) : take(record);
+  if (!record.is_admission_order())
+    return record.void_from ? take_span(record) : take(record, find(record.name));
+  const bool news = take_order(record);
+  if (news) retry_overruled(record.name.subject);
+  return news;
 }
 
 bool RecordSet::merge(Bytes packed) {
@@ -177,6 +183,7 @@ bool RecordSet::merge(Bytes packed) {
 
 // An overruled order is also tried as its phone's admission, since what beat it may be void here.
 bool RecordSet::take_order(Record order) {
+  if (order.is_admission() && order.name.number != 0) return false;
   const AdmissionOrder parts(order);
   bool news = false;
   if (parts.replaced) {
@@ -187,24 +194,29 @@ bool RecordSet::take_order(Record order) {
     ++refusals_;
     return false;
   }
-  const auto take_overruled = [this](Record loser) {
-    loser.name = {Kind::overruled, loser.name.subject, giver_of(loser)};
-    return loser.name.number != kUnknownGiver && take(loser);
-  };
-  if (order.name.kind == Kind::overruled) {
+  const bool lost_before = order.name.kind == Kind::overruled;
+  if (lost_before) {
     news = take_overruled(order);
     order.name = {Kind::admission, order.name.subject};
   }
   const std::optional<Record> old = find(order.name);
-  if (old && old->is_admission() && giver_of(*old) != parts.giver)
-    take_overruled(giver_of(later_admission(order_clock_, *old, order)) == parts.giver ? *old : order);
-  return take(order) || news;
+  if (!old || !old->is_admission()) return take(order, old) || news;
+  const AdmissionOrder held(*old);
+  if (lost_before && parts.is_below(held) && held.surely_follows(parts) && order.ends <= old->ends)
+    return news;
+  const Record later = later_admission(order_clock_, *old, order);
+  if (held.giver != parts.giver) news |= take_overruled(giver_of(later) == parts.giver ? *old : order);
+  return take(later, old) || news;
 }
 
-bool RecordSet::take(Record record) {
-  const std::optional<Record> old = find(record.name);
-  if (old && record.is_admission_order() && old->is_admission_order())
-    record = later_admission(order_clock_, *old, record);
+bool RecordSet::take_overruled(Record order) {
+  order.name = {Kind::overruled, order.name.subject, giver_of(order)};
+  if (order.name.number == kUnknownGiver) return false;
+  const std::optional<Record> old = find(order.name);
+  return take(old && old->expires() ? later_admission(order_clock_, *old, order) : order, old);
+}
+
+bool RecordSet::take(const Record& record, const std::optional<Record>& old) {
   if (!beats(record, old)) return false;
   const Share share = share_of(record);
   Amount others = used_[share];
@@ -294,14 +306,21 @@ void RecordSet::drop_void_orders() {
     for (Watcher* watcher : watchers_) watcher->on_dropped(record.name);
     return false;
   });
-  for (const uint64_t phone : phones) {
-    std::vector<Record> overruled_orders;
+  for (const uint64_t phone : phones) retry_overruled(phone);
+}
+
+// A phone's admission must beat and outlast each of them.
+void RecordSet::retry_overruled(uint64_t phone) {
+  constexpr int kMostRounds = 8;  // two do, unless the orders are made up
+  bool news = count(overruled) > 0;
+  for (int round = 0; round < kMostRounds && std::exchange(news, false); ++round) {
+    std::vector<Record> orders;
     scan({Kind::overruled, phone}, [&](const Record& record) {
       const bool its = record.name.kind == Kind::overruled && record.name.subject == phone;
-      if (its && record.expires()) overruled_orders.push_back(record);
+      if (its && record.expires()) orders.push_back(record);
       return its;
     });
-    for (const Record& order : overruled_orders) take_order(order);
+    for (const Record& order : orders) news |= take_order(order);
   }
 }
 

@@ -121,8 +121,10 @@ class RecordSet {
 
  private:
   bool beats(const Record& record, const std::optional<Record>& old) const;
-  bool take(Record record);
+  bool take(const Record& record, const std::optional<Record>& old);
   bool take_order(Record order);
+  bool take_overruled(Record order);
+  void retry_overruled(uint64_t phone);
   bool take_span(Record span);
   bool keep(Record record, bool replaces);
   void drop_void_orders();

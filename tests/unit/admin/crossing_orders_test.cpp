@@ -527,6 +527,22 @@ TEST(SavedOrders, WhatARevocationPutsBackHasMovedWithTheClock) {
   EXPECT_EQ(minutes_left(beyond), 60);
 }
 
+TEST(SavedOrders, AnOverruledOrderThatMovesWithTheClockDoesNotOutlastItsEnding) {
+  LoneSet portal(RouterId::first_of(1).value);
+  LoneSet desk(RouterId::first_of(3).value);
+  portal.set.consult_wall_clock(0s, false);
+  admit(portal.set, visitor(1), 48h);
+  desk.set.consult_wall_clock(24h, true);
+  admit(desk.set, visitor(1), 0s);
+  meet(desk, portal);
+  LoneSet restarted(RouterId::first_of(3).value);
+  load(restarted, desk);
+  restarted.set.hear_clock(100h, {.time = 124h});
+  LoneSet fresh(RouterId::first_of(5).value);
+  fresh.hear(restarted);
+  EXPECT_FALSE(admitted(fresh));
+}
+
 TEST(SavedOrders, AnAdmissionWithNoWallClockIsDatedByANeighbourOfItsGiver) {
   LoneSet portal(1);
   LoneSet neighbour(3);

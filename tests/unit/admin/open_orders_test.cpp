@@ -3,6 +3,7 @@
 
 #include "records/admissions.hpp"
 #include "records/members.hpp"
+#include "records/values.hpp"
 #include "support/lone_set.hpp"
 #include "unit/admin/town.hpp"
 
@@ -21,6 +22,17 @@ TEST(OrdersExpectedToFail, NoOldDiskRevivesABanWhoseLiftingIsForgotten) {
     desk.set.merge({.name = {records::Kind::ban, 101 + 2 * run, 1}, .version = 10 + run, .void_from = 1});
   desk.hear(spare);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(banned_phones(desk.set).empty()), "banned_phones");
+}
+
+// The router leaves that ban out of the records that it shows.
+TEST(OrdersExpectedToFail, NoBanIsSignedUnderTheNameOfAnotherPhones) {
+  LoneSet desk;
+  records::ban(desk.set, visitor(1), "");
+  records::Record draft = desk.all().at(0);
+  ++draft.version;
+  draft.value = records::to_value(records::Ban{visitor(2)});
+  if (was_asked_for(draft, records::BanRequest{visitor(2)}, {}, {})) desk.set.merge(draft);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(banned_phones(desk.set).contains(visitor(1))), "banned_phones");
 }
 
 // Only a signature on each admission would show that the member did not give it.
