@@ -132,6 +132,10 @@ bool order_in_doubt(const Inquiry& inquiry, const Hold& hold, const Stay& stay, 
     const Spell* spell = timeline.spell_at(router, t);
     return spell != nullptr && then < spell->booted;
   };
+  const bool merged = std::ranges::any_of(timeline.merges(), [&](const Merge& merge) {
+    return since < merge.t && merge.t <= t &&
+           timeline.together(merge.sides[0][0], stay.router, merge.t, merge.t);
+  });
   // A router's start begins a new stay, though the phone has not moved.
   const Stay* first = &stay;
   while (previous_router(inquiry.ledger, hold.phone, *first) == stay.router) --first;
@@ -147,9 +151,10 @@ bool order_in_doubt(const Inquiry& inquiry, const Hold& hold, const Stay& stay, 
       return (sight->saw == Saw::associated || sight->saw == Saw::ack) && sight->router == earlier.router &&
              first->begin - error < sight->t && sight->t <= stay.begin;
     };
-    // Its location has come, and the router itself is out of reach again.
+    // Its location has just come, from itself or by a merge with others, and it cannot be asked.
     const bool lost = !timeline.together(earlier.router, stay.router, t - timeline.reach_limit(t), t) &&
-                      timeline.ever_together(earlier.router, stay.router, since, t);
+                      (timeline.ever_together(earlier.router, stay.router, since, t) ||
+                       (merged && first->begin - kListsError < earlier.end));
     return lost || std::ranges::any_of(inquiry.ledger.sights(hold.phone), just_before);
   };
   return std::ranges::any_of(inquiry.ledger.stays(hold.phone), in_doubt);
