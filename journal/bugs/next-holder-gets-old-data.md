@@ -4,32 +4,40 @@
 
 **Cause.** A border tracks a connection for five days, and nothing ended it when its address changed hands.
 
-**Fix.** A border notes each address's holder in `control.tracked`, which outlives the daemon. When another phone wins the address, or is routed it on credit, `hub_out` withholds what comes for it from outside, until a thread has deleted its connections.
+**The rule.** A border notes each address's holder in `control.tracked`, which outlives the daemon, and ends its connections only when another holder is shown.
+While it cannot be sure of the holder, its kernel wraps each answer with the noted phone's tag, and the router that delivers it compares. That is so after the known lease's end, during a sweep, and with no daemon.
+The border cannot tell a renewal beyond a split from a new holder, nor a roam from a lost conflict. The last router can, since it has the phone's MAC address.
 
-**What that broke** (found by the phones tester, a model). The last holder's route outlives its lease, and a new holder's first packets outrun the news of its own. So its first connections opened, and were then swept: for 4 of 6 phones at ten hops, and for all during a border's restart.
-The border now sweeps when the lease runs out, and leaves nothing to do when the next holder comes. It waits while the flows are in use, since the lease may have been renewed beyond a split, and for two minutes after a tenth of the routers go or return.
-A phone that lets its lease run out, and then gets the address again, has lost its idle ones.
+## What it replaced
 
-**A new holder who came in that time** still lost them. So the border now notes such an address's flows every 5 s, and the sweep spares those that began after the look before the last.
-It spares none if any flow began earlier than that and after the lease's end, since the last holder is then still here. That costs a lookup every 5 s for each of up to 8,192 addresses.
+0.5.1 decided at the border alone, and each mend needed another.
 
-**Not chosen.** Going by locations: at a merge a loser's location may win for a moment, and the winner's connections would go.
+| Mechanism | What it broke |
+|---|---|
+| Withhold an address that changes hands, and sweep | A new holder's first packets outrun its lease, so its first connections opened and were swept: for 4 of 6 phones at ten hops. |
+| So sweep when the lease runs out | A phone that had renewed beyond a split lost its idle connections. The audit saw it with `--acts revoke` on seeds 2 and 4. |
+| So wait while flows are in use, and for two minutes after a tenth of the routers go or return | One router in 21 was no split. And a new holder could come in the wait. |
+| So spare the flows that had only just begun | It guessed by their age. |
+| With no daemon, let nothing in after the lease's end | A phone that had renewed unheard lost 1.3 s at a restart, and 9 s at a stop of 8 s. A conflict's winner still got the loser's data, since no lease had ended. |
 
-**Cost.** A walk of the whole table for each batch of changes, for which the new holder's first answers wait; not measured. A border also reads eight bytes of the file for each lease and roam.
+All five are gone. A new holder gets no answer until the sweep is over, so it has no open connection that the sweep could end.
 
-**With the daemon stopped** nothing is deleted. So the programs know when each lease runs out, and with no daemon let nothing in after that. It costs a border 1 MB for a /14. A restart that takes over half a lease's length now loses that phone's answers.
-An address that changes hands sooner, at a merge, is still not noticed until the daemon starts.
+**Not chosen.**
 
-The phones tester (a model) found that this failed while packets still came for the last holder. The sweep was put off by moving the lease's end, so a border whose daemon then stopped stayed open for up to a minute.
-Such an end is now marked as past (`test_a_stream_for_the_last_holder_keeps_no_stopped_border_open`). So that address's next holder gets no answers while the daemon is stopped.
-Nor does a phone that has renewed beyond a split and come back, as a tester of the fix (a model) showed: it lost 1.3 s at a clean restart, and 9 s at a stop of 8 s. Nothing was reset. The fix stays, since the leak was worse.
-To tell the two apart, a border would have to date a flow's two directions separately. There is no test, since a new location of that phone opens the address again, and its timing could not be fixed.
+- Going by locations: at a merge a loser's location may win for a moment, and the winner's connections would go.
+- The sender's tag in a border's bindings: packets carry it only in IPv4, and only where there are several borders.
+- Naming the phone in every answer: that takes 8 bytes of each, and each router's hub, to guard against a rare state.
+- Letting answers in only while the phone sends on that flow: an idle connection's push would wait for the next renewal.
 
-**After a run of 0.5.0** the file was out of date, and the next update ended the present holders' connections. The file now says until when it was kept, and is emptied if a daemon ran later.
+**Cost,** by reading; none was measured.
 
-**Tests.** Those of next holders in `test_tracking.py`.
+- While a border's daemon is stopped, its answers are 8 bytes longer, and pass the hub at each router.
+- The connections of a phone that has gone stay until they have been idle for two hours, where they went with its lease. An address with no live flow is cleared within seconds.
+- A phone that gets an address within those two hours loses the answers that come before the border has heard of it and swept. A SYN is then repeated after a second.
+- A border has 2 MB for a /14, in place of 1 MB.
+- Each batch of changes takes a walk of the whole table, and each lease and roam a read of eight bytes of the file.
 
-**Still open: a renewal beyond a small split.** The audit lost one packet at a border, 0.2 s after a claim had run out there, with `--acts revoke` on seeds 2 and 4. Its phone had renewed at the one router that was cut off, and come back.
-One router in 21 is no split to the border, and the phone had no flow through it, so the address was withheld and swept. The first guess was that its route had been withdrawn, which the simulator did not show.
-A location from the second half of a claim could put the sweep off. That was not built: a border that is late reads ordinary locations then too, and would leave the address open while no daemon runs.
-`test_an_idle_connection_outlasts_a_renewal_of_which_its_border_has_not_heard` is expected to fail, and holds if the phone renews at the border.
+**Still open.** Such a phone, or a conflict's winner, gets no answers by a border whose daemon is stopped. Its packets would have to name it in both families, even with one border.
+By reading, an answer loses its tag if a router beyond the border must split it, or if it is IPv6 and a link has no room for it within 1,288 bytes.
+
+**Tests.** Those of next holders, of the winner and of the unheard renewal in `test_tracking.py`, and the expected failure in `test_open_tracking_bugs.py`.

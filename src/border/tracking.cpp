@@ -13,8 +13,6 @@ constexpr Duration kRetryInterval = 5s;
 constexpr Duration kMeasureInterval = 250ms;
 constexpr int kReviewedAtOnce = 512;
 constexpr size_t kShares = 64;  // of a table that is nearly full
-// Connections wait less for a border that is cut off, and a merge has brought its renewals by then.
-constexpr Duration kSettleTime = 2min;
 // As long as connections wait for a lost exit.
 constexpr Duration kAddressIsAwaited = 35s;
 
@@ -42,12 +40,10 @@ Tracking::Tracking(EventLoop& loop, Kernel& kernel, const std::string& path)
   if (saved_.pool != pool_.at(0)) check(ftruncate(file_.get(), 0), "cannot write " + path);
   saved_.pool = pool_.at(0);
   write_at(file_, 0, saved_);
+  recall_holders();
 }
 
-void Tracking::configure(const Settings& settings) {
-  lease_ = settings.lease;
-  quiet_ = settings.tentative_lease() / 2;
-}
+void Tracking::configure(const Settings& settings) { lease_ = settings.lease; }
 
 void Tracking::set_public_addresses(Time now, const std::set<Prefix>& addresses,
                                     const std::function<bool(Ipv4)>& is_replaced) {
@@ -78,13 +74,9 @@ off_t Tracking::place_of(Ipv4 address) const {
   return sizeof(Header) + pool_.index(address) * sizeof(Holder);
 }
 
-void Tracking::set_end(Ipv4 address, Time end) {
-  publish(programs_.lease_ends()[pool_.index(address)], second_of(end));
-}
-
-// Without a daemon the address stays closed meanwhile, since it may have a new holder by then.
-void Tracking::put_off_sweep(Time now, Ipv4 address) {
-  publish(programs_.lease_ends()[pool_.index(address)], bpf::kLeaseIsOver | second_of(now + quiet_));
+void Tracking::set_holder(Ipv4 address, Holder holder) {
+  write_at(file_, place_of(address), holder);
+  publish(programs_.holdings()[pool_.index(address)].tag, holder.tag);
 }
 
 // Their leases may have run out while no daemon ran.
@@ -95,35 +87,28 @@ void Tracking::recall_holders() {
     if (pread(file_.get(), &page, sizeof page, place_of(pool_.at(first))) <= 0) return;
     for (uint32_t i = 0; i < page.size() && first + i < pool_.size(); ++i) {
       if (page[i].tag == 0) continue;
-      put_off_sweep(now(), pool_.at(first + i));
+      publish(programs_.holdings()[first + i].tag, page[i].tag);
       in_doubt_.try_emplace(pool_.at(first + i));
     }
   }
 }
 
 void Tracking::on_event(const Event& event) {
-  if (event.kind == EventKind::ready && !std::exchange(ready_, true)) recall_holders();
+  ready_ |= event.kind == EventKind::ready;
   if (event.kind >= EventKind::lease && event.kind <= EventKind::conflict && pool_.leasable(event.address))
     in_doubt_[event.address] |= event.kind == EventKind::location;
 }
 
 Time Tracking::poll(Time now, const Router& router) {
-  const auto may_review = [&] {
-    return ready_ && !in_doubt_.empty() && changing_hands_.size() < bpf::kWithheld;
-  };
+  const auto may_review = [&] { return ready_ && !in_doubt_.empty(); };
   for (int count = 0; count < kReviewedAtOnce && may_review(); ++count) {
-    const auto [address, seen] = *in_doubt_.begin();
-    in_doubt_.erase(in_doubt_.begin());
-    const bool leased = date_lease(now, router, address);
-    if (!leased && programs_.lease_ends()[pool_.index(address)] != 0) overdue_.try_emplace(address, now);
-    if (!leased && seen) set_end(address, now + lease_);  // its lease may be beyond a split
-    if (const auto holder = leased || seen ? router.holder(address) : std::nullopt) review(address, *holder);
-    if (leased && !changing_hands_.contains(address)) overdue_.erase(address);
+    const auto next = in_doubt_.extract(in_doubt_.begin());
+    review(now, router, next.key(), next.mapped());
   }
   publish(programs_.tables().holders_reviewed, second_of(now));
   if (std::exchange(saved_.kept_until, second_of(now)) != second_of(now)) {
     write_at(file_, 0, saved_);
-    if (ready_) find_lapses(now, router);
+    find_lapses(now);
   }
   if (!worker_.busy() && bindings_.sweep_is_due()) sweep_bindings();
   if (ready_ && now >= next_mending_ && !worker_.busy()) look_through_table();
@@ -183,76 +168,57 @@ void Tracking::measure_table() try {
   nearly_full_ = false;  // nothing is tracked until the firewall has been loaded
 }
 
-bool Tracking::date_lease(Time now, const Router& router, Ipv4 address) {
+// The table tells of them only when it frees their claims.
+void Tracking::find_lapses(Time now) {
+  const uint32_t second = second_of(now);
+  const std::span<const bpf::Holding> holdings = programs_.holdings();
+  for (uint32_t index = 0; index < holdings.size(); ++index) {
+    const uint32_t end = holdings[index].sure_until;
+    if (end != 0 && end <= second) in_doubt_.try_emplace(pool_.at(index));
+  }
+}
+
+// A lease that runs out ends nothing, since it may have been renewed beyond a split. Until another holder's
+// sweep is over, answers are for the last, so the new one opens no connection that would be swept.
+void Tracking::review(Time now, const Router& router, Ipv4 address, bool seen) {
   const std::vector<LeaseView> leases = router.leases(address, 1);
   const auto held = std::ranges::find(leases, true, &LeaseView::holder);
-  if (held != leases.end()) set_end(address, now + held->remaining);
-  return held != leases.end();
-}
-
-void Tracking::review(Ipv4 address, Holder holder) {
-  const auto last = read_at<Holder>(file_, place_of(address));
-  const auto found = changing_hands_.find(address);
-  const bool lapsed = found != changing_hands_.end() && found->second.tag == 0;
-  if (lapsed && !last.differs_from(holder) && !worker_.busy()) {
-    changing_hands_.erase(found);
-    programs_.set_withheld(pool_.index(address), false);
-  } else if (found != changing_hands_.end() || last.differs_from(holder)) {
-    pass_on(address, holder);
-  } else if (last.phone == Mac{}) {
-    write_at(file_, place_of(address), holder);
-  }
-}
-
-// The address gets nothing until the sweep is over, so from now on no connection opens that would be swept.
-void Tracking::pass_on(Ipv4 address, Holder holder) {
-  if (changing_hands_.insert_or_assign(address, holder).second)
-    programs_.set_withheld(pool_.index(address), true);
-  awaited_ |= holder.tag != 0 || changing_hands_.size() > bpf::kWithheld / 2;
-}
-
-// A new holder's first packets outrun its lease, so the last one's connections had best be gone before.
-void Tracking::find_lapses(Time now, const Router& router) {
-  const StatusView status = router.status();
-  const bool split = 10 * status.routers < 9 * status.known_routers;
-  if (std::exchange(split_, split) != split) unsettled_until_ = now + kSettleTime;
-  const std::span<uint32_t> ends = programs_.lease_ends();
-  const uint32_t second = second_of(now);
-  int left = std::min<int>(kReviewedAtOnce, bpf::kWithheld - changing_hands_.size());
-  for (uint32_t index = 0; index < ends.size() && left > 0; ++index) {
-    if (ends[index] == 0 || (ends[index] & ~bpf::kLeaseIsOver) > second) continue;
-    --left;
-    const Ipv4 address = pool_.at(index);
-    if (date_lease(now, router, address)) continue;
-    if (now < unsettled_until_ || bindings_.idle(address).value_or(quiet_) < quiet_) {
-      put_off_sweep(now, address);
-      overdue_.try_emplace(address, now);
-    } else {
-      publish(ends[index], 0);
-      pass_on(address, {});
+  const bool leased = held != leases.end();
+  if (const auto holder = leased || seen ? router.holder(address) : std::nullopt) {
+    const auto last = read_at<Holder>(file_, place_of(address));
+    if (changing_hands_.contains(address) || last.differs_from(*holder)) {
+      changing_hands_[address] = *holder;
+    } else if (last.phone == Mac{}) {
+      set_holder(address, *holder);
     }
   }
+  const bool sure = leased && !changing_hands_.contains(address);
+  publish(programs_.holdings()[pool_.index(address)].sure_until, sure ? second_of(now + held->remaining) : 0);
+  if (leased) {
+    unleased_.erase(address);
+  } else {
+    unleased_[address] = std::max(unleased_[address], seen ? now + lease_ : now);
+  }
 }
 
+// An address with no lease and no live flow is cleared in passing, so that its next holder awaits no sweep.
 void Tracking::sweep(Time now) {
-  Unwanted unwanted{lost_addresses_};
-  if (nearly_full_ && now >= next_culling_) unwanted.share = share_;
-  const bool routine = !changing_hands_.empty() && now >= next_routine_;
-  if (!std::exchange(awaited_, false) && !routine && !unwanted.share && lost_addresses_.empty()) return;
-  std::map<Ipv4, std::pair<Mac, Time>> taken_up;  // by whom, and when the last lease ran out
-  for (const auto& [address, holder] : changing_hands_) {
-    unwanted.phones[address] = {};
-    if (const auto lapse = overdue_.find(address); holder.tag != 0 && lapse != overdue_.end())
-      taken_up[address] = {holder.phone, lapse->second};
+  const auto unwanted = std::make_shared<Unwanted>(Unwanted{lost_addresses_});
+  if (nearly_full_ && now >= next_culling_) unwanted->share = share_;
+  for (const auto& [address, holder] : changing_hands_) unwanted->phones.insert(address);
+  const bool pressing = unwanted->share || !lost_addresses_.empty() || !changing_hands_.empty();
+  const bool routine = !unleased_.empty() && now >= next_routine_ && bindings_.swept();
+  if (!pressing && !routine) return;
+  if (routine) {
+    for (const auto& [address, from] : unleased_) {
+      if (now >= from) unwanted->idle_phones.insert(unwanted->idle_phones.end(), address);
+    }
   }
-  const auto forget = [this, unwanted, taken_up]() mutable {
-    const std::vector<Bindings::Entry> flows =
-        bindings_.of([&](Ipv4 owner) { return taken_up.contains(owner); });
-    for (const auto& [address, by] : taken_up)
-      unwanted.phones[address] = flows_of_new_holder(flows, address, by.first, by.second, os::now());
-    forget_connections(pool_, bindings_, unwanted);
+  const auto forget = [this, unwanted, pressing] {
+    std::erase_if(unwanted->idle_phones, [&](Ipv4 address) { return bindings_.idle(address).has_value(); });
+    if (pressing || !unwanted->idle_phones.empty()) forget_connections(pool_, bindings_, *unwanted);
   };
-  worker_.start(forget, [this, unwanted, began = now](const std::string& error) {
+  worker_.start(forget, [this, unwanted, routine, began = now](const std::string& error) {
     if (!error.empty()) {
       not_before_ = os::now() + kRetryInterval;
       return log("cannot end the connections of an address that is lost: {}", error);
@@ -260,8 +226,8 @@ void Tracking::sweep(Time now) {
     // Those that nobody awaits take only a part of a processor.
     const Duration took = std::max<Duration>(os::now() - began, 50ms);
     next_culling_ = began + 5 * took;
-    next_routine_ = began + 50 * took;
-    on_swept(unwanted);
+    if (routine) next_routine_ = began + 50 * took;
+    on_swept(*unwanted);
   });
 }
 
@@ -272,10 +238,12 @@ void Tracking::on_swept(const Unwanted& swept) {
     lost_addresses_.erase(address);
   }
   write_at(file_, 0, saved_);
-  for (const auto& [address, spared] : swept.phones) {
-    overdue_.erase(address);
-    write_at(file_, place_of(address), changing_hands_.extract(address).mapped());
-    programs_.set_withheld(pool_.index(address), false);
+  for (const Ipv4 address : swept.idle_phones) {
+    if (!bindings_.idle(address) && unleased_.erase(address) != 0) set_holder(address, {});
+  }
+  for (const Ipv4 address : swept.phones) {
+    set_holder(address, changing_hands_.extract(address).mapped());
+    in_doubt_.try_emplace(address);
   }
 }
 

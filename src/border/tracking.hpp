@@ -1,7 +1,6 @@
 #pragma once
 
 #include "border/far_hosts.hpp"
-#include "border/overdue.hpp"
 #include "core/event.hpp"
 #include "core/settings.hpp"
 #include "linux/io/worker.hpp"
@@ -11,8 +10,8 @@
 
 namespace tidemesh::os {
 
-// Ends the connections that a border's kernel would go on tracking after their phone has lost its address, or
-// the uplink theirs. They outlive the daemon, so a file in memory says whose they are.
+// Ends the connections that a border's kernel would go on tracking after their phone's address has passed to
+// another, or the uplink has lost theirs. They outlive the daemon, so a file in memory says whose they are.
 class Tracking {
  public:
   Tracking(EventLoop& loop, Kernel& kernel, const std::string& path);
@@ -51,14 +50,10 @@ class Tracking {
   };
 
   off_t place_of(Ipv4 address) const;
-  void set_end(Ipv4 address, Time end);
-  void put_off_sweep(Time now, Ipv4 address);
+  void set_holder(Ipv4 address, Holder holder);
   void recall_holders();
-  // False if the address has no running lease.
-  bool date_lease(Time now, const Router& router, Ipv4 address);
-  void review(Ipv4 address, Holder holder);
-  void pass_on(Ipv4 address, Holder holder);
-  void find_lapses(Time now, const Router& router);
+  void find_lapses(Time now);
+  void review(Time now, const Router& router, Ipv4 address, bool seen);
   void sweep(Time now);
   void on_swept(const Unwanted& swept);
   void look_through_table();
@@ -71,18 +66,14 @@ class Tracking {
   const Fd file_;
   Header saved_;
   Duration lease_{};
-  Duration quiet_{};               // a phone that has left has been silent for longer when its lease ends
   std::set<Ipv4> lost_addresses_;  // of those in `saved_`
   bool awaits_address_ = false;
   bool ready_ = false;                     // until then, the table may lack an address's winner
   std::map<Ipv4, bool> in_doubt_;          // and whether a phone has been seen with it; the pool bounds it
-  std::map<Ipv4, Holder> changing_hands_;  // to these, or to nobody; bpf::kWithheld at most
-  bool awaited_ = false;                   // by one of those
-  std::map<Ipv4, Time> overdue_;           // since when their leases have been over; the pool bounds it
-  bool split_ = false;
+  std::map<Ipv4, Holder> changing_hands_;  // to these; likewise
+  std::map<Ipv4, Time> unleased_;          // and from when their holders may be forgotten; likewise
   Time not_before_;
-  Time next_routine_;     // sweep
-  Time unsettled_until_;  // after a split or a merge
+  Time next_routine_;  // sweep
   Sysctls sysctls_;
   Time next_mending_;
   Time next_measure_;

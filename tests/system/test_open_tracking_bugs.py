@@ -1,36 +1,29 @@
-"""Known issues of what a border forgets."""
-
-import os
+"""Known issues of an address that changes hands."""
 
 import pytest
 
-from rig import Network, holds_for
-from rig.border import SERVER, add_border, add_internet
+from rig import Network
+from rig.border import SERVER
 from rig.open_bug import open_bug, the_bug
 from rig.providers import connect
-
-TRACKED = "/proc/net/nf_conntrack"
+from test_border_firewall import online_phone
+from test_guards_fail_closed import district
+from test_tracking import let_lease_end
 
 
 @pytest.mark.long
-@pytest.mark.skipif(not os.path.exists(TRACKED), reason="this kernel does not list its connections")
-@open_bug("a border sweeps when the claim that it knows runs out")
-def test_an_idle_connection_outlasts_a_renewal_of_which_its_border_has_not_heard(net: Network) -> None:
-    server = add_internet(net)
-    border, beyond = add_border(net, server, lease_s=30), net.router("beyond")
-    net.give_access(border)
-    net.link(border, beyond).cut()
-    for router in [border, beyond]:
-        net.start(router)
-    phone = net.phone("phone", border)
-    phone.lease()
-    phone.wait_to_ping(SERVER)
-    near, far = connect(server, SERVER, phone)
+@open_bug("only a daemon tells a border's kernel of a new holder")
+def test_a_next_holder_gets_its_own_answers_while_the_borders_daemon_is_stopped(net: Network) -> None:
+    server, border, lamp = district(net, lease_s=16)
+    first = online_phone(net, border, lamp)
+    near, far = connect(server, SERVER, first)
     with near, far:
-        port = f" dport={far.getsockname()[1]} "
-        assert port in border.run(f"cat {TRACKED}")
-        phone.roam(beyond)
-        phone.claim(phone.address, beyond)
-        phone.roam(border)
+        let_lease_end(first, border, lamp, 0.1)
+        second, other = net.phone("second", lamp), net.phone("other", lamp)
+        other.lease(renew=True)
+        border.stop()
+        second.claim(first.address, lamp)
+        assert second.lease(renew=True, wish=first.address) == first.address
+        other.wait_to_ping(SERVER)
         with the_bug():
-            holds_for("it is tracked", lambda: port in border.run(f"cat {TRACKED}"), 100)
+            second.wait_to_ping(SERVER, 5)

@@ -11,7 +11,7 @@ from typing import Iterator
 import pytest
 
 from rig import Capture, Network, Node, Phone, Router, holds_for, wait_for
-from rig.border import SERVER, SERVER6, wait_for_state
+from rig.border import POOL6, SERVER, SERVER6, wait_for_state
 from rig.providers import DNS_QUERY, Call, connect, family_of
 from rig.waiting import repeating
 from test_beside_other_settings import ip
@@ -258,6 +258,55 @@ def test_a_next_holder_gets_nothing_of_the_last_ones_while_the_borders_daemon_is
         holds_for("nothing arrives", lambda: not frames.received(b"for the first"), 8)
 
 
+def test_a_winner_gets_nothing_of_the_losers_while_the_borders_daemon_is_stopped(net: Network) -> None:
+    server, border, lamp = district(net)
+    beyond = net.router("beyond", True, ipv6=POOL6)
+    link = net.link(lamp, beyond)
+    net.start(border, lamp, beyond)
+    link.cut()
+    wait_for("the split", lambda: lamp.number("routers") + beyond.number("routers") == 3)
+    winner, loser = net.phone("winner", beyond), net.phone("loser", lamp)
+    loser.claim(winner.lease(renew=True), lamp)  # out of the owner's reach, which makes it the weaker
+    assert loser.lease(wish=winner.address) == winner.address
+    loser.address6()
+    for address in [SERVER, SERVER6]:
+        loser.wait_to_ping(address)
+    connections = [connect(server, address, loser) for address in [SERVER, SERVER6]]
+    border.stop()
+    link.mend()
+    wait_for("the winner's route", lambda: any(
+        held["phone"] == winner.mac and held["holder"] and held["location"]["router_name"] == "beyond"
+        for held in lamp.ctl("leases")))
+    time.sleep(2)  # by which the border's kernel misses its daemon
+    frames = Capture(winner)
+    for _, far in connections:
+        far.send(b"for the loser")
+    holds_for("nothing arrives", lambda: not frames.received(b"for the loser"), 2)
+    wait_for("it to have come that far", lambda: beyond.number("guard_from_outside") >= 2)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("stopped", [False, True], ids=["running", "stopped"])
+def test_an_idle_connection_outlasts_a_renewal_of_which_its_border_has_not_heard(
+        net: Network, stopped: bool) -> None:
+    server, border, lamp = district(net, lease_s=30)
+    beyond = net.router("beyond", True, ipv6=POOL6, lease_s=300)
+    net.link(lamp, beyond).cut()
+    net.start(beyond)
+    phone = online_phone(net, border, lamp)
+    near, far = connect(server, SERVER, phone)
+    with near, far:
+        phone.roam(beyond)
+        phone.claim(phone.address, beyond)
+        phone.roam(lamp)
+        wait_for("the lease to end", lambda: not border.ctl("leases"), 120)
+        if stopped:
+            border.stop()
+        holds_for("it is idle", lambda: not heard(near, 0), 6)
+        far.send(b"news")
+        assert heard(near, 5) and near.recv(9) == b"news"
+
+
 def let_lease_end(phone: Phone, border: Router, lamp: Router, free_s: float) -> None:
     phone.leave()
     wait_for("the lease to end", lambda: not any(router.ctl("leases") for router in [border, lamp]), 120)
@@ -312,6 +361,21 @@ def test_a_next_holders_connection_is_kept_though_it_opens_before_the_border_kno
     first = online_phone(net, border, lamp)
     let_lease_end(first, border, lamp, 5)
     keeps_its_first_connection(net.phone("second", lamp), first.address, server, border, lamp)
+
+
+@pytest.mark.long
+def test_a_stopped_border_serves_the_next_holder_of_an_address_that_was_left_idle(net: Network) -> None:
+    server, border, lamp = district(net, lease_s=16)
+    net.start(border, lamp)
+    first = net.phone("first", lamp)
+    first.lease()
+    let_lease_end(first, border, lamp, 10)
+    border.stop()
+    second = net.phone("second", lamp)
+    second.claim(first.address, lamp)
+    assert second.lease(renew=True, wish=first.address) == first.address
+    time.sleep(2)  # by which the border's kernel misses its daemon
+    second.wait_to_ping(SERVER)
 
 
 @pytest.mark.long

@@ -19,14 +19,17 @@ extern "C" SECTION("tc") int hub_out(__sk_buff* frame) {
     frame->priority = kPassedFirewall;
     return send_error(frame, packet, {0, Snag::too_long, mtu});
   }
-  if (!may_enter(frame, packet)) return drop(from_outside);
+  if (came_from_outside(frame, packet) && !may_enter(frame, packet)) return drop(from_outside);
   packet.hide_from_verifier(frame);
   if (!cut_to_length(frame, packet))
     return packet.payload == 0 && cut_fragment(frame, packet.length) ? go_out_by_hub() : drop(not_routable);
   if (packet.detoured()) return drop(wrapped_outside);
   if (packet.wrapped) {
     if (!came_from_district(frame)) return drop(wrapped_outside);
-    if (!packet.wrapping.has(kExit)) return unwrap(frame, packet) ? go_out_by_hub() : drop(not_routable);
+    if (!packet.wrapping.has(kExit)) {
+      if (!unwrap(frame, packet)) return drop(not_routable);
+      if (!packet.wrapping.names_phone()) return go_out_by_hub();
+    }
   }
   packet.hide_from_verifier(frame);
   const __u32 to = index_of(packet, packet.destination);
@@ -45,6 +48,12 @@ extern "C" SECTION("tc") int hub_out(__sk_buff* frame) {
     note_let_in(frame, packet);
   packet.hide_from_verifier(frame);
   if (frame->ingress_ifindex == 0) allow_for_wrapping(frame, packet);
+  packet.hide_from_verifier(frame);
+  if (is_border() && came_from_outside(frame, packet)) packet.wrapping = {name_holder(to)};
+  if (packet.wrapping.names_phone()) {
+    packet.wrapping = {compare_holder(to, packet.wrapping.word)};
+    if (packet.wrapping.word == kWrongHolder) return drop(from_outside);
+  }
   packet.hide_from_verifier(frame);
   const Outcome outcome = forward<Entrance::hub>(frame, packet, packet.ttl);
   if (outcome.snag == Snag::none) return outcome.verdict;

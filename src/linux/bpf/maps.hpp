@@ -32,10 +32,8 @@ MAP(garden, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kNetworks, PrefixKey, __u8
 MAP(network_exits, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, 65536, Destination, Stops);
 // MAC addresses, in the form of Tables::phones.
 MAP(bans, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kBans, __u64, __u8);
-// Places in the pool that get nothing from outside, since their last holders' connections are still tracked.
-MAP(withheld, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, 1, __u32, __u8);
-// The second at which each place's lease runs out, or 0. On a border the daemon fits it to the pool.
-MAP(lease_ends, BPF_MAP_TYPE_ARRAY, BPF_F_MMAPABLE, 1, __u32, __u32[2]);
+// By place in the pool. On a border the daemon fits it to the pool.
+MAP(holdings, BPF_MAP_TYPE_ARRAY, BPF_F_MMAPABLE, 1, __u32, Holding);
 // To places in Tables::hops and Tables::outlets.
 MAP(places, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kHops, HopKey, __u8);
 // By owner_of(), and then by Hint::key().

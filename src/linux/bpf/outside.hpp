@@ -1,6 +1,7 @@
 #pragma once
 
 #include "linux/bpf/border.hpp"
+#include "linux/bpf/holders.hpp"
 #include "linux/bpf/strays.hpp"
 
 // What may enter the district from a router's other interfaces.
@@ -104,22 +105,7 @@ extern "C" SECTION("tc") int uplink_in(__sk_buff* frame) {
   return kPass;
 }
 
-INLINE bool border_is_attended() { return current_second() <= tables.holders_reviewed + 1; }
-
-// With no daemon to end its connections, an address may have another holder once its lease has run out.
-INLINE bool may_have_changed_hands(__u32 index) {
-  if (border_is_attended() || (host_entry(index) & kLocal) != 0) return false;
-  const __u32 key = index / 2;
-  const __u32* ends = lookup<__u32>(&lease_ends, &key);
-  const __u32 end = ends != nullptr ? ends[index % 2] : 0;
-  return end >= kLeaseIsOver || (end != 0 && end <= current_second());
-}
-
-// `to` is the destination's place in the pool.
-VERIFIED_ONCE bool is_let_in(__u32 interface, __u32 to, bool passed_firewall) {
-  if (interface == tables.access || medium_of(interface) != not_mesh) return true;
-  if (tables.withheld != 0 && lookup<__u8>(&withheld, &to) != nullptr) return false;
-  if (may_have_changed_hands(to)) return false;
+VERIFIED_ONCE bool is_let_in(__u32 interface, bool passed_firewall) {
   if (passed_firewall) return true;
   if (interface == tables.uplink && (tables.latch_may_be_missed == 0 || tables.has_flowtable != 0))
     return true;
@@ -139,15 +125,20 @@ INLINE bool may_be_offloaded(__sk_buff* frame, const Packet& packet) {
                                                       fingerprint_of_answer(frame, packet), role, 0, false);
 }
 
-// For a packet that the kernel has routed to the hub. It forwards IPv6 from all interfaces or from none.
+// For a packet that the kernel has routed to the hub. Fragments that it has joined and split again have lost
+// their interface. Its own have a socket.
+INLINE bool came_from_outside(__sk_buff* frame, const Packet& packet) {
+  return frame->ingress_ifindex == 0 ? packet.first_header == IPPROTO_FRAGMENT && frame->sk == nullptr
+                                     : !came_from_district(frame);
+}
+
+// For such a packet. The kernel forwards IPv6 from all interfaces or from none.
 INLINE bool may_enter(__sk_buff* frame, const Packet& packet) {
   constexpr __u32 kUnknown = ~0U;
   const __u32 from = frame->ingress_ifindex;
-  // Fragments that the kernel has joined and split again have lost their interface. Its own have a socket.
-  if (from == 0 && (packet.first_header != IPPROTO_FRAGMENT || frame->sk != nullptr)) return true;
   const bool passed =
       priority_of(frame) == kPassedFirewall || (tables.has_flowtable != 0 && may_be_offloaded(frame, packet));
-  return is_let_in(from != 0 ? from : kUnknown, index_of(packet, packet.destination), passed);
+  return is_let_in(from != 0 ? from : kUnknown, passed);
 }
 
 }  // namespace tidemesh::bpf

@@ -36,9 +36,6 @@ inline constexpr __u32 kWindows = 1 << 14;
 inline constexpr __u32 kLongestCopy = 9000;  // what the daemon can read in one piece
 inline constexpr __u32 kRecentExits = 512;
 inline constexpr __u32 kBans = 8192;
-inline constexpr __u32 kWithheld = 4096;
-// In `lease_ends`, beside the second at which the daemon will look at that address again.
-constexpr __u32 kLeaseIsOver = 1U << 31;
 inline constexpr __u32 kPrefixes = 1 << 21;
 inline constexpr __u16 kBabelPort = 6696;
 // What phones leave free of a mesh link's MTU. An exit takes 8 bytes of it and a detour 24, or a tour all.
@@ -50,6 +47,12 @@ inline constexpr __u16 kLocal = 0x8000;
 // An array's elements take 8 bytes at least, so four addresses share one.
 struct HostGroup {
   __u16 entries[4];
+};
+
+// Whose connections a border tracks for an address.
+struct Holding {
+  __u32 sure_until;  // the second at which that phone's lease runs out, or 0 if another may have the address
+  __u32 tag;         // its table::PhoneTag, or 0
 };
 
 struct PrefixKey {
@@ -199,7 +202,6 @@ struct Tables {
   __u32 uplink_is_ethernet;
   __u32 latch_may_be_missed;  // since another filter comes before uplink_in
   __u32 holders_reviewed;     // the second at which the daemon last did so
-  __u32 withheld;             // how many addresses are
   __u32 has_flowtable;        // so answers may pass the firewall by
   __u8 gateway_mac[6];
   __u8 hub_mac[6];

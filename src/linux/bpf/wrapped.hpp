@@ -18,6 +18,8 @@ struct Wrapping {
   static constexpr int kPurposeShift = 25;
   static constexpr __u32 kFollowsQuote = 1 << 27;  // an ICMP error, on its way to the phone's router
   static constexpr int kRevisionShift = 28;
+  // Without kExit, and beside a table::PhoneTag: an answer that is for no other holder of its address.
+  static constexpr __u32 kForPhone = 1 << 28;
   static constexpr __u32 kBehindDetour = 1;  // in place of one that was not read
 
   __u32 word;
@@ -30,6 +32,9 @@ struct Wrapping {
     return of(exit, purpose, word >> kRevisionShift);
   }
   __attribute__((always_inline)) bool has(__u32 flag) const { return (word & flag) != 0; }
+  __attribute__((always_inline)) bool names_phone() const {
+    return (word & (kExit | kForPhone)) == kForPhone;
+  }
   __attribute__((always_inline)) __u32 router() const { return word % kExit; }
   __attribute__((always_inline)) Purpose purpose() const { return Purpose{word >> kPurposeShift & 3}; }
   __attribute__((always_inline)) bool is_of(__u32 revision) const {

@@ -61,16 +61,6 @@ void Bindings::forget(const TrackedFlow& connection) const {
   maps_.flows().bindings->erase(&key);
 }
 
-std::vector<Bindings::Entry> Bindings::of(const std::function<bool(Ipv4 owner)>& wanted) const {
-  std::vector<Entry> entries;
-  for (const Binding::Key& key : maps_.flows().bindings->keys<Binding::Key>()) {
-    Binding binding{};
-    if (wanted({static_cast<uint32_t>(key.owner)}) && maps_.flows().bindings->read(&key, &binding))
-      entries.push_back({key, binding});
-  }
-  return entries;
-}
-
 std::optional<Duration> Bindings::idle(Ipv4 owner) const {
   uint32_t used = 0;
   return maps_.flows().clients->read(&owner, &used) ? std::optional(since(used, maps_.now())) : std::nullopt;

@@ -27,10 +27,6 @@ struct TrackedFlow {
 class Bindings {
  public:
   using Each = std::function<void(const TrackedFlow&)>;
-  struct Entry {
-    bpf::Binding::Key key;
-    bpf::Binding binding;
-  };
 
   Bindings(Maps& maps, Hub& hub) : maps_(maps), hub_(hub) {}
 
@@ -44,7 +40,6 @@ class Bindings {
   std::optional<bpf::Binding> find(const TrackedFlow& flow) const;
   // Connection tracking has been made to.
   void forget(const TrackedFlow& connection) const;
-  std::vector<Entry> of(const std::function<bool(Ipv4 owner)>& wanted) const;
   // How long ago a packet of any of its flows passed, if it has flows.
   std::optional<Duration> idle(Ipv4 owner) const;
   Carried carried() const { return {phones_, flows_}; }

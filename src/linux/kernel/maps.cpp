@@ -48,8 +48,7 @@ bpf::Stops stops_of(const Stops& stops) {
 std::map<std::string, uint32_t> Maps::sizes(const Pool& pool, bool border) {
   std::map<std::string, uint32_t> sizes{{"hosts", pool.size() * sizeof(uint16_t) / sizeof(bpf::HostGroup)}};
   if (border) {
-    sizes.insert({{"lease_ends", pool.size() / 2},
-                  {"withheld", bpf::kWithheld},
+    sizes.insert({{"holdings", pool.size()},
                   {"bindings", bpf::kBindings},
                   {"clients", bpf::kClients},
                   {"windows", bpf::kWindows}});
@@ -68,12 +67,11 @@ Maps::Maps(const Pool& pool, bool border, const Place& place)
       more_routers_(place.open("more_routers")),
       places_(place.open("places")),
       bans_(place.open("bans")),
-      withheld_(place.open("withheld")),
       garden_(place.open("garden")),
       flows_{place.open("plans"), place.open("hints"), place.open("bindings"), place.open("clients")},
       tables_(tables_map_->share(sizeof(bpf::Tables))),
       hosts_(hosts_map_->share(pool.size() * sizeof(uint16_t))) {
-  if (border) lease_ends_ = place.open("lease_ends")->share(pool.size() * sizeof(uint32_t));
+  if (border) holdings_ = place.open("holdings")->share(pool.size() * sizeof(bpf::Holding));
   tables().pool = pool.at(0).value;
   tables().size = pool.size();
   tables().way_out = border ? bpf::WayOut::networks : bpf::WayOut::none;
@@ -129,12 +127,6 @@ void Maps::set_banned(Mac phone, bool banned) {
   std::ranges::copy(phone.bytes, key.begin());
   set_entry(*bans_, key.data(), banned ? std::optional<uint8_t>(1) : std::nullopt, "cannot ban a phone");
   publish(tables().bans, tables().bans + (banned ? 1 : -1));
-}
-
-void Maps::set_withheld(uint32_t index, bool withheld) {
-  set_entry(*withheld_, &index, withheld ? std::optional<uint8_t>(1) : std::nullopt,
-            "cannot withhold an address");
-  publish(tables().withheld, tables().withheld + (withheld ? 1 : -1));
 }
 
 void Maps::set_garden(const std::vector<Prefix>& prefixes) {

@@ -81,10 +81,8 @@ class Maps {
   uint64_t uplink_replies() { return replies(false) + replies(true); }
   // That count, the bytes that a border has carried, and the packets dropped for each reason.
   std::map<std::string_view, uint64_t> counters();
-  // Of a place in the pool, on a border, and only as that changes.
-  void set_withheld(uint32_t index, bool withheld);
-  // On a border, as in bpf/maps.hpp.
-  std::span<uint32_t> lease_ends() { return {static_cast<uint32_t*>(lease_ends_.get()), tables().size}; }
+  // On a border, by place in the pool.
+  std::span<bpf::Holding> holdings() { return {static_cast<bpf::Holding*>(holdings_.get()), tables().size}; }
   // These two are Host's, for a place in the pool.
   std::optional<Time> last_heard(uint32_t index);
   void expect_replay(uint32_t index);
@@ -101,12 +99,11 @@ class Maps {
   std::shared_ptr<Map> more_routers_;
   std::shared_ptr<Map> places_;
   std::shared_ptr<Map> bans_;
-  std::shared_ptr<Map> withheld_;
   std::shared_ptr<Map> garden_;
   Flows flows_;
   std::shared_ptr<void> tables_;
   std::shared_ptr<void> hosts_;
-  std::shared_ptr<void> lease_ends_;
+  std::shared_ptr<void> holdings_;
   std::set<Prefix> own_;
   Networks known_networks_;
   mesh::NetworkExits known_network_exits_;

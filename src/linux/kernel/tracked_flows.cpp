@@ -169,9 +169,8 @@ Servers read_servers(const Pool& pool, bool v4, const std::function<bool(const P
 void forget_connections(const Pool& pool, const Bindings& bindings, const Unwanted& unwanted) {
   const auto is_unwanted = [&](const Attributes& tuple) {
     const std::optional<TrackedFlow> flow = flow_of(pool, tuple);
-    const auto spared = flow ? unwanted.phones.find(flow->owner) : unwanted.phones.end();
-    return spared != unwanted.phones.end() &&
-           std::ranges::count(spared->second, bindings.fingerprint_of(flow.value())) == 0;
+    return flow && (unwanted.phones.contains(flow->owner) ||
+                    (unwanted.idle_phones.contains(flow->owner) && !bindings.idle(flow->owner)));
   };
   std::map<Ipv4, size_t> counts;  // the pool bounds it
   Netlink deleter(0, NETLINK_NETFILTER);

@@ -33,9 +33,10 @@ Servers read_servers(const Pool& pool, bool v4, const std::function<bool(const P
 inline Ipv4 stand_in_for(Ipv4 phone) { return {241U << 24 | (phone.value & 0xffffff)}; }
 
 struct Unwanted {
-  std::set<Ipv4> public_addresses;               // to which they are translated
-  std::map<Ipv4, std::vector<uint64_t>> phones;  // in both families, but for these fingerprints
-  std::optional<size_t> share;                   // beyond which any phone's are
+  std::set<Ipv4> public_addresses;  // to which they are translated
+  std::set<Ipv4> phones;            // in both families
+  std::set<Ipv4> idle_phones;       // likewise, unless they have a live flow by then
+  std::optional<size_t> share;      // beyond which any phone's are
 };
 
 // Has the kernel forget those connections. It walks them all, so it is not for the event loop. Throws if the
