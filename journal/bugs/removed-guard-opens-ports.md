@@ -12,5 +12,11 @@
 **Not chosen.** nftables is not on lampposts, and is flushed more often than a filter is removed. Handing the packets to the hub would hide them from a service that is bound to `access`.
 
 **Still open.** Linux consults no rule for an IPv4 broadcast or multicast, so those still reach a UDP service on the router.
+These were weighed for that and for the marks, by reading the kernel, and none was built:
 
-**Tests.** `test_a_routers_ports_stay_closed_if_its_guard_is_removed_while_no_daemon_runs`, and the expected failure `test_a_router_takes_no_broadcast_if_its_guard_is_removed_while_no_daemon_runs`.
+- Asking for the guard's own bit would let a firewall that overwrites marks close the gateway and the open ports while all is well.
+- A rule can match a tunnel's id, but not one that a program has set. A phone can forge the DSCP, and all else that a rule can match.
+- A strict test of the reverse path applies to broadcasts, but not to those from 0.0.0.0.
+- An IPsec policy would stop both, but small routers' kernels often have none.
+
+**Tests.** `test_a_routers_ports_stay_closed_if_its_guard_is_removed_while_no_daemon_runs`, and the expected failures `test_a_router_takes_no_broadcast_if_its_guard_is_removed_while_no_daemon_runs` and `test_a_routers_ports_stay_closed_without_its_guard_though_its_firewall_marks_packets`.
