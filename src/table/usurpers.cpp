@@ -11,7 +11,11 @@ constexpr Duration kLookGap = 150ms;
 }  // namespace
 
 bool Usurpers::predates_era(Stamp version) {
-  if (joined_.era != table_.clock().era()) joined_ = table_.clock().reading_at(context_.now);
+  if (joined_.era != table_.clock().era()) {
+    // A start is a jump too, but leaves no location by the old clock to protect.
+    const bool empty = joined_.era == 0 && table_.mark({kSelf, kLocations}) == 0;
+    joined_ = {table_.clock().era(), empty ? 0 : table_.clock().now() + 1};
+  }
   return version <= joined_.stamp;
 }
 

@@ -51,5 +51,21 @@ TEST_F(LaggingSide, HoldsDoNotAddUpAlongAPathIfTheHostConcedes) {
   EXPECT_TRUE(run_until(2s, [&] { return all_place_it_at(9, 10); }));
 }
 
+// Catch-up brings it both of the phone's last locations.
+TEST_F(Street, ARouterThatStartsHoldsNoLocationBack) {
+  Phone& walker = join(1, address(500), 0);
+  for (const size_t to : {1, 0}) {
+    run(10s);
+    roam(walker, 1 - to);
+    run(500ms);
+    roam(walker, to);
+    run(100ms);
+    start(2);
+    run(5s);
+    const auto counters = posts[2].router->status().counters;
+    EXPECT_TRUE(!counters.contains("locations_held") || counters.at("locations_held") == 0) << to;
+  }
+}
+
 }  // namespace
 }  // namespace tidemesh::roaming::test
