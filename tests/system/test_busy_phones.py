@@ -6,11 +6,10 @@ import time
 
 import pytest
 
-from rig import Network, wait_for
+from rig import Network
 from rig.border import SERVER
 from rig.providers import Call, Providers, connect
 from rig.waiting import repeating
-from test_hints import passes
 
 PAGE = 200  # connections
 
@@ -44,31 +43,6 @@ def test_a_large_page_during_a_short_cut_costs_no_idle_connection_or_call_its_ex
             assert far.recv(1) == b"?"
         with repeating(call.step, 0.02):
             call.wait_for_progress("the cut")
-
-
-def test_a_handshake_that_is_repeated_after_its_router_has_died_keeps_its_first_exit(net: Network) -> None:
-    """The server repeats its first answer too, and the phone takes that one."""
-    district = Providers(net)
-    phone, server, first = district.start(), district.server, district.borders[0]
-    for border in district.borders:
-        border.nft("table ip loss { chain arriving { type filter hook prerouting priority raw; "
-                   "tcp sport 443 drop; }; }")
-    with server.socket() as listener, phone.socket() as near:
-        listener.bind((SERVER, 443))
-        listener.listen()
-        listener.settimeout(40)
-        near.setblocking(False)
-        near.connect_ex((SERVER, 443))
-        wait_for("a SYN", lambda: district.public_address(first) in server.run("ss -Htn state syn-recv"))
-        net.cut_off(district.lamps[0])
-        phone.roam(district.lamps[1])
-        wait_for("a SYN by another border", lambda: len(server.run("ss -Htn state syn-recv").splitlines()) > 1)
-        first.nft("delete table ip loss")
-        assert select.select([], [near], [], 40)[1]
-        near.send(b"?")
-        far, caller = listener.accept()
-        with far:
-            assert caller[0] == district.public_address(first) and passes(near, far)
 
 
 @pytest.mark.long

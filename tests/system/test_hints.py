@@ -24,7 +24,8 @@ def connect_many(stack: contextlib.ExitStack, district: Providers, phone: Phone,
     return [[stack.enter_context(end) for end in connect(district.server, SERVER, phone)] for _ in range(count)]
 
 
-def test_a_connection_takes_the_exit_whose_syn_ack_the_phone_took(net: Network) -> None:
+@pytest.mark.parametrize("fault", ["border_restarts", "router_dies"])
+def test_a_connection_takes_the_exit_whose_syn_ack_the_phone_took(net: Network, fault: str) -> None:
     district = Providers(net)
     phone, server, first = district.start(), district.server, district.borders[0]
     for border in district.borders:
@@ -37,9 +38,14 @@ def test_a_connection_takes_the_exit_whose_syn_ack_the_phone_took(net: Network) 
         near.setblocking(False)
         near.connect_ex((SERVER, 443))
         wait_for("a SYN", lambda: district.public_address(first) in server.run("ss -Htn state syn-recv"))
-        first.stop()
+        if fault == "border_restarts":
+            first.stop()
+        else:
+            net.cut_off(district.lamps[0])
+            phone.roam(district.lamps[1])
         wait_for("a SYN by another border", lambda: len(server.run("ss -Htn state syn-recv").splitlines()) > 1)
-        first.start()
+        if fault == "border_restarts":
+            first.start()
         first.nft("delete table ip loss")
         assert select.select([], [near], [], 40)[1]
         near.send(b"?")
