@@ -88,7 +88,7 @@ class Life {
     const PhoneIndex phone = opening_->phone;
     if (!ledger.cloned(phone, t)) return false;
     const auto meanwhile = [&](const Stay& stay) {
-      return stay.begin <= t && opening_->t - timeline_.merge_limit() < stay.end;
+      return stay.begin <= t && opening_->t - timeline_.merge_limit(opening_->t) < stay.end;
     };
     for (PhoneIndex other = 0; other < inquiry_.scenario.phones.size(); ++other) {
       if (other != phone && ledger.identity(other) == ledger.identity(phone) &&
@@ -101,7 +101,7 @@ class Life {
   // A fault excuses nothing once the connection has worked again. But the border's NAT has forgotten it after
   // a power cut, which may show at any later packet.
   bool is_forfeit(const ConnectionEvent& event) const {
-    const Duration since = event.t - event.silence - timeline_.reach_limit();
+    const Duration since = event.t - event.silence - timeline_.reach_limit(event.t - event.silence);
     return timeline_.lost_power(exit(), opening_->t - kLook, event.t) || long_lost(since, event.t) ||
            met_a_clone(event.t);
   }
@@ -110,14 +110,14 @@ class Life {
   void on_stray(const ConnectionEvent& event) {
     waiting_since_ = event.t;
     Duration worked = event.t;
-    const Duration heard = event.t - event.silence - timeline_.reach_limit();
+    const Duration heard = event.t - event.silence - timeline_.reach_limit(event.t - event.silence);
     // A router that was apart from the exit may not have heard of the merge when the phone comes.
     const auto usable = [&](Duration t) {
       return works(t) && timeline_.together(exit(), place(event.t), t, t);
     };
     while (worked >= heard && usable(worked)) worked -= kLook;
     const bool was_lost = worked >= heard;
-    if ((was_lost && event.t - worked <= kTimeToGoBack + timeline_.slack()) || is_forfeit(event))
+    if ((was_lost && event.t - worked <= kTimeToGoBack + timeline_.slack(worked)) || is_forfeit(event))
       return inquiry_.saw("datagrams_strayed");
     if (was_lost) {
       inquiry_.violate(Check::connection_kept, event.t,
@@ -165,7 +165,7 @@ class Life {
   // Routers must outwait a border whose return they may hear of a merge's time late.
   void on_wait(const ConnectionEvent& event) {
     if (!same_wait(event)) waiting_since_ = event.t;
-    const Duration due = waiting_since_ + kExitPatience + timeline_.merge_limit();
+    const Duration due = waiting_since_ + kExitPatience + timeline_.merge_limit(event.t);
     // Only this wait shows that the last one was not answered.
     const ConnectionEvent* last = std::exchange(wait_, &event);
     if (last == nullptr || last->t < due || !owed(inquiry_, last->phone, last->t, last->t)) return;
@@ -179,7 +179,7 @@ class Life {
   }
 
   bool has_way_out(const ConnectionEvent& event) const {
-    const Duration lately = event.t - timeline_.reach_limit();
+    const Duration lately = event.t - timeline_.reach_limit(event.t);
     return owed(inquiry_, event.phone, event.t, event.t) &&
            std::ranges::any_of(all_routers(inquiry_.scenario), [&](RouterIndex border) {
              return timeline_.has_provider(border, lately, event.t) &&
@@ -194,7 +194,7 @@ class Life {
       tries_ = 0;
       return;
     }
-    if (event.silence < timeline_.slack() || tries_++ < kMostSyns) return;
+    if (event.silence < timeline_.slack(event.t) || tries_++ < kMostSyns) return;
     if (tries_ == kMostSyns + 1) {
       tries_due_ = event.t;
       inquiry_.miss(Check::connection_kept, event.t,

@@ -55,3 +55,24 @@ if(NOT TIDEMESH_SANITIZE)
                    $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/slow_merge.py)
   set_tests_properties(scenario.merge-among-slow-routers-on-other-seeds PROPERTIES PROCESSORS 5)
 endif()
+
+# Only some seeds bring the faults that these once showed.
+function(holds_on_other_seeds name seeds)
+  set(routes anchored)
+  if(name MATCHES "[.]plain$")
+    set(routes plain)
+  endif()
+  add_test(NAME scenario.${name}-on-other-seeds
+           COMMAND sh -c [[seq "$1" | xargs -n 1 "$0" run "$2" --engine sim --threads 1 --quiet --routes "$3" --seed]]
+                   $<TARGET_FILE:tidemesh-lab> ${seeds} ${CMAKE_CURRENT_SOURCE_DIR}/${name}.sim.jsonl ${routes})
+endfunction()
+if(NOT TIDEMESH_SANITIZE)
+  foreach(name call-between-borders-that-never-met exit-returns-for-a-second.plain hint-names-a-dead-border
+               new-flow-leaves-a-provider-that-is-just-back new-flow-while-restarts-hide-every-border
+               quiet-call-crosses-as-its-copy-is-lost.plain released-lease-crosses-before-its-ending
+               wait-outlasts-a-visit-to-its-exit young-flow-between-two-failing-providers)
+    holds_on_other_seeds(${name} 300)
+  endforeach()
+  # Each run takes 2 s.
+  holds_on_other_seeds(wrong-hint-at-a-restart-beside-a-paused-border.plain 30)
+endif()
