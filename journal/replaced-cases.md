@@ -481,3 +481,78 @@ Two cases from outside the project were adapted. In both, only the harness was a
 |---|---|
 | `pppd_never_gets_its_route_back` | Its test file has another name, since the project's own `test_ppp.py` overwrote it. |
 | `new_address_while_stopped` | A reset that comes before the phone sends counts as the connection's end. The original crashed on that right answer. Its check of the UDP flow is unchanged. |
+
+## Tests and checks that changed for 0.6
+
+Judged by a second reader (a model), who wrote none of them, from the differences since 97ce89b7 and the authors' lists. Two changes to `connection_kept` were agreed beforehand:
+a datagram flow may move while its exit is out of reach and must go back, and TCP's 30 s count from its last progress. The reader ran only the simulator.
+
+### Connections
+
+| Old | New | Verdict |
+|---|---|---|
+| A moved datagram reset its flow. `never_began` excused one with no answer. | The host ignores it. `strayed` demands a lost exit, and the return within 5 s. A program gives up after 45 s, and an upstream probe is judged by the last border used. | The agreed change, and `never_began` is gone. **Looser** in the next three rows. |
+| A stopped daemon excused a move after 30 s. | It does at once, be it the exit's, the phone's router's or one between. | **Looser,** though a stopped router is in no fragment. `call-stays-while-daemons-stop` now forbids a move in a restart or a stop of 8 s. It holds on 20 seeds, and fails with plain routes, where a border's restart moves a call for a second. |
+| | A move is excused if the phone's present router was apart from the exit in the last 5 s, or the exit came back just before the flow began or was last heard. | **Looser** than agreed, since the phone may have had its exit in reach throughout. The first is now among the allowances. |
+| | The 5 s grew by the slack of the whole run. | Rejected and mended. An outage 180 s earlier had excused a move on seeds 68 and 76 of `explore --delays`. That move is now `call-moves-as-links-turn-slow`, an expected failure. |
+| 19 expected failures of connections | Plain scenarios, unchanged | Nine had been tried on up to 300 seeds, and then ran on one. Eight have their 300 again, as has `released-lease-crosses-before-its-ending`, and the slowest has 30. All hold. **In 11 a flow still moves,** which only the new promise allows. |
+| `call-returns-to-a-paused-router` and `quiet-call-returns-to-a-paused-router-with-updates` held with no move. | The same files | **Weaker.** The call now moves while its exit serves, and both hold only by the row on stopped daemons. |
+| `new-flow-leaves-a-restarted-border`, an expected failure | Deleted, since its address is no longer reused in time | **No replacement.** Nothing shows that its bug is mended. |
+| `lost-border-ends-its-connections`: two endings | One ending, and 60 strays | The agreed change. |
+| `wrong-hints-reset-nothing` counted corrected hints. | It counts spoilt ones, which are unconfirmed. | A hint that stayed wrong would still break `connection_kept`. **Narrower:** no confirmed hint is ever wrong. |
+| 72 unit tests of the old exits, in six files | Deleted with their code | **Thinner.** The new exits have no unit test, only scenarios and system tests. `ARivalsFlowIsToldApartAfterItsBorderRestarts` was an expected failure, and has no successor. |
+| Three broken routers | Four, with `never_go_back` | As strict. |
+| A flooded roam takes under 32 bits. | Under 33, with the same borders | Looser by that bit. Nothing bounds a roam that changes the list. |
+| `Newcomers`, `Trace`, `ListOfBorders`, `Kernels`, `ProvidersQueue` | The new interfaces | As strict. The first asks for a plan with both borders, in place of an inquiry. |
+| Five system tests kept a call through a cut or an outage. | It may move, and must go back. | The agreed change. **The return has 30 s there,** so only the simulator checks the 5 s. The random faults are fewer in their 20 s. |
+| A lost exit ends a call after 30 s. | Only if no border is left | The agreed change. TCP's 29 and 42 s stand. |
+| A repeated SYN takes the same exit. | A handshake by two borders works by the one whose answer was taken (`[router_dies]`). | As strict, on the outcome. |
+| A full segment has 8 bytes of wrapping. | Or 32, on tour | As strict: still no ICMP error. |
+| Two connections with one fingerprint; `test_border_memory.py` | Deleted | Fingerprints have 62 bits, and pages are gone. |
+| Two walks, and a border's refusal | They wait for new calls to take the near border, or for another counter. | Only the set-up. |
+| An idle connection stays tracked for 100 s beside an unheard renewal. | It gets its data 6 s after the lease's end, with and without a daemon. | Stricter in what it asks, and shorter in time. |
+| The simulator's own forwarding; no NAT where a district begins in pieces | The real programs; NAT there too | Stricter. |
+
+### Leases, conflicts and roams
+
+| Old | New | Verdict |
+|---|---|---|
+| One slack for a whole run; `backed()`; allowances for roams, rivals, returns and faded probes; the audit's expected failures | Slack by time; `taken_on_trust()`; 0.1 s in place of 2 s; none | Stricter. From an arrival's sixth probe on, none fades. |
+| A lapsed address is free after seconds. | `may_be_full` and `owner_can_back` let it rest for 3 minutes. Three tests have later steps, a copied disk or shorter leases. | **Looser,** by the new rule. The three keep their expectations. Calling a pool full beside a free address now fails. |
+| `without_consultation` | It runs with brief leases. | As strict. With long ones the rest hides that safeguard. |
+| `ASideRemembersALeaseThatItHadNoTimeToWrite` | The copy is written once the cut is known, and the merge brings the lease back. | **Weaker,** as agreed. It is a known issue, with no expected failure. |
+| A small fragment refuses a tentative loser that has stayed. | It is thrown off and renumbered, with no NAK. | **Weaker, and a third change to a promise.** The two histories hold only on a radio with no layer 2 update, but the check drops the NAK everywhere. |
+| Holds that nobody answers do not add up along a path. | Each ends after 3 s, and none adds up if the host concedes. | **Weaker** while a host is in reach and silent. |
+| A wrong clock among right ones; a long merge; a renewal beside a released claim | At either router; with both kinds of route; the phone sends the RELEASE | As strict or stricter. |
+| A departed phone's entry must be cleared. | No deauthentication is allowed. | Stricter. The old ones required the fault. |
+| `linux-phones`, `found-phone-wakes-where-it-was-given-up`, the audit and every generated workload had returns with no layer 2 update. | All have updates. | **An easier workload, and the two scenarios fail without it.** `first_word` is looser too. Half of the explorer's seeds still have none. A comparison with 0.5.1 must give both the same file. |
+| A return with WPA3 costs 0.5 s at most. | 1.5 s, or 0.5 s with a setting of hostapd | **Looser: the product is slower there.** |
+| A sleeper could be recalled after any split that it crossed. | Only if its last router is out of reach | Stricter than under 0.5.1, though widened once after the explorer failed. |
+| The daemon sets `ap_isolate`. | It refuses a radio whose file lacks it. | As strict for a running daemon. The expected failure with no daemon went, and that hole stays for such a file. |
+
+### Orders, updates and borders
+
+| Old | New | Verdict |
+|---|---|---|
+| Tests that mixed with 0.4.0 or 0.5.0 | Deleted. The switch is tested from 0.5.1, and each release's state folder opens. | As agreed. **Thinner:** 6 routers for 12, no standby border, and no old package installed by hand over an update. |
+| An order with no stamp outlasts a thief's revocation. | Deleted | **Weaker:** `revoke` now ends admissions that 0.5.0 gave. |
+| Expected failures of thieves, blackouts and unbans | Plain, with the set-up that daemons and the tool make | As strict. A thief with a member's id stays an expected failure. |
+| A new router hears of the bundle. | It has the portal when it is ready. | Right for the hole. It still gets no program, which no test shows now. |
+| A mistyped key in a bundle goes back at its first router. | `bundle` refuses it. | **Thinner:** no daemon is given an unknown key in a bundle. |
+| Tests of the old key's overlap; a late disk keeps a thief out for 30 s | Muted links; 5 s, and the thief must have been heard and refused | As strict. |
+| A line is dead when servers fall silent. | One must have answered a check before. | **Looser,** by the new rule. The old history is a unit test with the opposite verdict. |
+| Ports, windows, isolation and the resolver | Plain tests, on more cases | Stricter. The rig and the lab turn isolation off and allow unsigned orders, so few tests run with those defaults. |
+
+### Limits that were claimed
+
+| Claim | Verdict |
+|---|---|
+| A router whose copies of a new key stop for 10 s heeds the old key from members' ids. | **Rejected.** It holds each member's enrolled public key, and a thief lacks that member's secret. A challenge would tell the two apart. |
+| A firm lease loses if the clocks that a challenge asks are ahead. | **Rejected** where another clock in reach is right, since that one could be asked. |
+| A sleeper with a later lease loses its earlier address. | Accepted for a clone. **Rejected** for an idle dual-stack phone that is associated: a recall would make it name its address. |
+| A phone that names an address whose holder gave way gets it tentatively. | Accepted. A holder that has left looks like one whose new request is still on its way. |
+| A sleeper is recalled in a tie, or when its last router is gone, or when only lists date its visits. | Accepted. |
+| An admission from before a blackout of every router ends at a jump of the clock. | Accepted. A thief can say what a side that stayed up would. |
+| A new router with no neighbour goes by its own file. One that the order has not reached believes a thief. | Accepted. |
+
+The reader compared only the names of the new tests of saved state, settings, far hosts and radios' faults, and did not read the audit's own unit tests.
