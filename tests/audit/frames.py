@@ -14,6 +14,7 @@ DISCOVER, OFFER, REQUEST, DECLINE, ACK, NAK, RELEASE = 1, 2, 3, 4, 5, 6, 7
 NOWHERE, EVERYWHERE = "0.0.0.0", "255.255.255.255"
 PROBE_PORT, CLIENT_PORT = 9, 68
 WRAPPING = 8  # the bytes that name an exit: an IPv4 option, or an IPv6 header
+TOUR = 32  # the same, for a packet that visits several borders
 ROUTER = octets(GATEWAY_MAC)
 COOKIE = bytes([99, 130, 83, 99])
 
@@ -61,8 +62,15 @@ def unwrap(packet: bytes) -> tuple[int, bytes]:
     if packet[0] >> 4 == 4:
         return packet[9], packet[4 * (packet[0] & 15):]
     if packet[6] == socket.IPPROTO_DSTOPTS:
-        return packet[40], packet[40 + WRAPPING:]
+        return packet[40], packet[48 + 8 * packet[41]:]
     return packet[6], packet[40:]
+
+
+def wrapping(packet: bytes) -> bytes:
+    """The first IPv4 option or IPv6 header of that kind. On a detour, it is the detour."""
+    if packet[0] >> 4 == 4:
+        return packet[20:20 + packet[21]] if packet[0] > 0x45 and packet[20] == 158 else b""
+    return packet[40:48 + 8 * packet[41]] if packet[6] == socket.IPPROTO_DSTOPTS else b""
 
 
 def probe_number(packet: bytes) -> int | None:

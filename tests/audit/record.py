@@ -54,6 +54,7 @@ class Probe(NamedTuple):
     leaked: int = -1  # the uplink that sent it to the internet, though it was for a phone
     taker: int = -1  # another station that was handed it
     taken_at: int = -1
+    legs: tuple[int, ...] = ()  # of a tour: the places in its path from which it set out for a border
 
     @property
     def arrived(self) -> bool:

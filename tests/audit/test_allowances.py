@@ -7,6 +7,7 @@ import pytest
 from .checks import judge
 from .record import INTERNET, Advert, Call, Fault, Lease, Probe, Record, Sight, Spell, Table
 from .samples import A, B, C, D, E, FIRM, TENTATIVE, ack, correct, firm_row, nak, probe, promenade, said, seen
+from .samples import flow, harbour
 from .share import share_of
 
 
@@ -723,3 +724,74 @@ def test_a_prefix_from_a_backup_outlasts_its_lease_only_by_the_downtime(disk: st
     record.faults += [Fault(55, "cut", 10, 11), Fault(56, "stop", 11), Fault(60, "start", 11, disk=disk)]
     seen(Sight(t, 1, "advertised", 11, B, 42 + FIRM - t + beyond))(record)
     assert fails("lease_known.in_table", record) != excused
+
+
+def moving(habit: str, away: list[int], *outages: tuple[float, float], port: int = 9) -> Record:
+    """The first border's provider has those outages, and a flow of its leaves by the other in those seconds."""
+    record = harbour()
+    record.faults[12:] = [Fault(t, what, 0) for outage in outages
+                          for t, what in zip(outage, ["unplug", "plug"])]
+    record.flows = [flow(habit, 0, 4, 0, range(23, 100))]
+    record.flows[0].up = [sent._replace(at=11, source="192.0.2.111:9") if sent.t in away
+                          else sent._replace(source=f"192.0.2.100:{port}") if sent.t > min(away) else sent
+                          for sent in record.flows[0].up]
+    return record
+
+
+@pytest.mark.parametrize("record, excused", [
+    (moving("call", [*range(41, 55)], (40, 50)), True),
+    (moving("call", [*range(39, 55)], (40, 50)), False),
+    (moving("call", [*range(41, 57)], (40, 50)), False),
+    (moving("call", [*range(41, 51), 54], (40, 50)), False),
+    (moving("call", [*range(41, 51)], (40, 50), port=10), False),
+    (moving("call", [*range(41, 100)], (40, 69)), False),
+    (moving("call", [*range(41, 100)], (40, 71)), True),
+    (moving("chat", [45], (40, 50)), False)])
+def test_only_a_datagram_flow_moves_while_its_border_is_lost_and_it_goes_back(record: Record,
+                                                                              excused: bool) -> None:
+    assert fails("connection_kept.public_address", record) != excused
+
+
+@pytest.mark.parametrize("habit, progress, ended, excused", [
+    ("chat", False, 71, True), ("chat", False, 69, False), ("chat", True, 71, False),
+    ("call", False, 71, False)])
+def test_two_outages_count_as_one_for_tcp_that_made_no_progress_between(habit: str, progress: bool, ended: int,
+                                                                        excused: bool) -> None:
+    record = moving(habit, [0], (40, 55), (60, 80))
+    record.flows = [flow(habit, 0, 4, 0, range(23, ended), range(60 if progress else 40, ended))]
+    record.flows[0].ending = "ECONNRESET"
+    assert fails("connection_kept.not_ended", record) != excused
+
+
+@pytest.mark.parametrize("lease_s, wait_s, reconnects, excused", [
+    (99, 2.1, False, True), (99, 1.9, False, False), (98, 2.9, False, False), (87, 20, False, False),
+    (76, 2.6, True, True), (76, 2.4, True, False), (76, 2.6, False, False),
+    (74, 2.6, True, False), (83, 2.6, True, False)])
+def test_a_slow_save_shortens_a_firm_lease_or_gives_its_time_left(lease_s: int, wait_s: float, reconnects: bool,
+                                                                  excused: bool) -> None:
+    record = correct()
+    seen(Sight(60, 1, "left", 11), Sight(61, 1, "associated", 11, bound=not reconnects),
+         ack(65, 1, 11, B, lease_s)._replace(asked_t=65 - wait_s))(record)
+    assert fails("small_fragment.length", record) != excused
+    assert fails("small_fragment.renews_firm", record) != excused
+
+
+@pytest.mark.parametrize("lease_s, excused", [(20, True), (TENTATIVE - 1, False)])
+def test_a_tentative_lease_that_is_renewed_slowly_is_still_promoted(lease_s: int, excused: bool) -> None:
+    record = correct()
+    seen(Sight(44, 4, "associated", 10), ack(45, 4, 10, D, TENTATIVE), Sight(70, 4, "left", 10),
+         Sight(72, 4, "associated", 5, bound=False), ack(75, 4, 5, D, lease_s)._replace(asked_t=72))(record)
+    assert fails("small_fragment.large_is_firm", record) != excused
+
+
+@pytest.mark.parametrize("cut, excused", [((5, 6), True), ((8, 9), False)])
+def test_a_fault_excuses_a_tour_only_on_its_own_path(cut: tuple[int, int], excused: bool) -> None:
+    record = promenade()
+    record.links += [(5, 7), (8, 10)]
+    record.faults.insert(-1, Fault(57.1, "cut", *cut))
+    record.probes = [probe(t, sender, INTERNET, start, INTERNET) for t in (56, 58)
+                     for sender, start in [(0, 4), (2, 6)]]
+    record.probes[1::2] = [sent._replace(path=(6, 7, 5, 4, 3, 1, 0)) for sent in record.probes[1::2]]
+    tour = Probe(57.2, 0, INTERNET, 4, INTERNET, path=(4, 3, 1, 0, 1, 3, 4, 5, 6), legs=(0, 3))
+    record.probes.insert(2, tour)
+    assert fails("roam_reached.internet", record) != excused

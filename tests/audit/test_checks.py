@@ -143,7 +143,7 @@ HARBOUR_DOCTORS: dict[str, Doctor] = {
     "connection_kept.intact": added(flow("chat", 0, 4, 11, range(50, 60)), "corrupt"),
     "connection_kept.not_ended": added(flow("chat", 0, 4, 0, range(23, 69), range(40, 69)), "ECONNRESET"),
     "connection_kept.opens": added(flow("call", 0, 4, 11, range(50, 60), range(50, 53))),
-    "connection_kept.public_address": altered(0, 69, at=11, source="192.0.2.111:9"),
+    "connection_kept.public_address": altered(0, 39, at=11, source="192.0.2.111:9"),
     "guards.translated": altered(2, 80, source=f"{B}:9"),
     "orders.banned_stays_in": altered(2, 41, at=11, source="192.0.2.111:9"),
     "orders.captive_stays_in": altered(3, 49, at=11, source="192.0.2.111:9"),

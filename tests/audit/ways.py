@@ -22,9 +22,12 @@ class Ways:
         self._seen: dict[tuple[int, int], list[tuple[float, tuple[int, ...]]]] = defaultdict(list)
         self._lost: dict[tuple[int, int], list[tuple[float, tuple[int, ...]]]] = defaultdict(list)
         for probe in record.probes:
-            ways = self._seen if probe.arrived else self._lost
-            for step, router in enumerate(probe.path):
-                ways[router, probe.goal].append((probe.t, tuple(probe.path[step:])))
+            # Each leg of a tour is a way to a border, and says nothing of the legs before it.
+            for first, last in itertools.pairwise([*(probe.legs or [0]), len(probe.path)]):
+                leg = tuple(probe.path[first:last + 1])
+                ways = self._seen if probe.arrived or last < len(probe.path) else self._lost
+                for step, router in enumerate(leg):
+                    ways[router, probe.goal].append((probe.t, leg[step:]))
         self._uplinks = record.uplinks
         self._exits: dict[tuple[int, bool], list[Probe]] = defaultdict(list)  # a phone's probes are one flow
         for probe in record.probes:
@@ -33,12 +36,13 @@ class Ways:
         self.hit = functools.cache(self._hit)
 
     def _ends_of(self, probe: Probe) -> set[int]:
-        """A flow keeps its exit, so it is the one that it had just before and after, if it had any."""
+        """A flow keeps its exit, so it is the one that it had just before and after, if it had any. A tour
+        may go to any border."""
         if probe.goal != INTERNET:
             return {probe.goal}
         flow = self._exits[probe.source, probe.ipv6]
         after = bisect.bisect(flow, probe.t, key=lambda each: each.t)
-        known = after > 0 and flow[after - 1].t > probe.t - KEPT_S
+        known = not probe.legs and after > 0 and flow[after - 1].t > probe.t - KEPT_S
         return {each.at for each in flow[after - 1:after + 1]} if known else {*self._uplinks}
 
     def unseen_beside(self, probe: Probe, fault: Fault) -> bool:

@@ -7,7 +7,7 @@ from ..record import Flow, Packet, public_address
 from .inquiry import FLIGHT_S, ROAM_S, Inquiry, longest_spell
 from .reach import CROSSING_S, check_taker, exits, owed
 
-OPEN_S, KEPT_S, ENDED_S = 2, 30, 40
+OPEN_S, BACK_S, KEPT_S, ENDED_S = 2, 5, 30, 40
 VISIT_S = 2  # A shorter one across a split does not count as reach.
 STEP_S = 0.1
 
@@ -33,16 +33,38 @@ def in_reach(case: Inquiry, phone: int, border: int, t: float) -> bool:
     return border in case.truth.at(t).fragment[stay.router]
 
 
-def forfeit(case: Inquiry, flow: Flow, border: int) -> float:
-    """When its border lost power, or for 30 s had had no provider or been out of reach. Or else its end."""
+def is_lost(case: Inquiry, phone: int, border: int, t: float) -> bool:
+    changes = [fault.what for fault in case.upstream_faults if fault.router == border and fault.t <= t]
+    return changes[-1:] == ["unplug"] or not in_reach(case, phone, border, t)
+
+
+def may_have_moved(case: Inquiry, flow: Flow, border: int, sent: Packet) -> bool:
+    """A datagram flow may move while its border is lost, and stay for 5 s more unless it has gone back."""
+    if flow.tcp or sent.at == border:
+        return False
+    home = max((other.t for other in flow.up if other.at == border and other.t < sent.t), default=flow.t)
+    start, end = max(sent.t - BACK_S, home - ROAM_S), sent.t + CROSSING_S
+    # A router that was apart from the border may not have heard of its return when the phone comes.
+    if any(border not in epoch.fragment[sent.start] for epoch in case.truth.during(start, end)):
+        return True
+    changes = [start, *(fault.t for fault in case.record.faults),
+               *(stay.start for stay in case.holds.stays[flow.phone])]
+    return any(is_lost(case, flow.phone, border, t) for t in changes if start <= t <= end)
+
+
+def forfeit(case: Inquiry, flow: Flow, answers: list[Packet]) -> float:
+    """When its border lost power, or for 30 s had had no provider or been out of reach. Or else its end.
+
+    For TCP only progress ends a loss, since its backoff may miss the time between two.
+    """
+    border = answers[0].start
     end = min((fault.t for fault in case.record.faults if fault[1:3] == ("forget", border)
                and flow.t - FLIGHT_S < fault.t < flow.until), default=flow.until)
     worked, failed = flow.t, flow.t - VISIT_S
     for t in itertools.takewhile(lambda t: t < end, itertools.count(flow.t, STEP_S)):
-        changes = [fault.what for fault in case.upstream_faults if fault.router == border and fault.t <= t]
-        if changes[-1:] == ["unplug"] or not in_reach(case, flow.phone, border, t):
+        if is_lost(case, flow.phone, border, t):
             failed = t
-        elif t >= failed + VISIT_S:
+        elif t >= failed + VISIT_S and (not flow.tcp or any(failed < answer.t <= t for answer in answers)):
             worked = t
         if failed >= worked + KEPT_S:
             return t
@@ -60,11 +82,11 @@ def check_opening(case: Inquiry, flow: Flow, answered: float) -> None:
                  overdue_s=late[-1] - late[0] if late else 0)
 
 
-def check_keeping(case: Inquiry, flow: Flow, answer: Packet) -> None:
-    border, until = answer.start, forfeit(case, flow, answer.start)
+def check_keeping(case: Inquiry, flow: Flow, answers: list[Packet]) -> None:
+    answer, border, until = answers[0], answers[0].start, forfeit(case, flow, answers)
     public = next((sent.source for sent in flow.up if sent.at == border), "")
-    moved = next((sent for sent in flow.up if answer.t < sent.t < until and sent.source not in ("", public)),
-                 None)
+    moved = next((sent for sent in flow.up if answer.t < sent.t < until and sent.source not in ("", public)
+                  and not may_have_moved(case, flow, border, sent)), None)
     case.require("connection_kept.public_address", not moved, moved.t if moved else 0,
                  f"{name(flow)} was {public}, and then sent {moved}")
     case.require("connection_kept.not_ended", flow.ending == "done" or until < flow.until, flow.until,
@@ -108,5 +130,5 @@ def check_flows(case: Inquiry) -> None:
         answers = [sent for sent in flow.down if sent.at >= 0 and not sent.closes and sent.t < flow.until]
         check_opening(case, flow, answers[0].t if answers else flow.until)
         if answers:
-            check_keeping(case, flow, answers[0])
+            check_keeping(case, flow, answers)
             check_hangs(case, flow, answers)

@@ -18,6 +18,7 @@ COUNTED = 20  # What is plainly right needs no excuse, so only one in so many is
 QUORUM = 10
 ROAM_S = 2
 MARGIN_S = 2  # by which a claim outlasts its lease
+SLOW_SAVE_S = 2.5  # after which a phone that reconnects is told what its lease has left
 ASKING_S = 1  # to ask every router once
 FLIGHT_S = 0.5  # for a packet or a fault to take effect, and for this check's own delays
 
@@ -140,8 +141,22 @@ class Inquiry:
                                     and max(stay.start, t - MERGE_S) < fault.t < t
                                     for fault in self.record.faults)
 
+    def grants(self, ack: Sight, length_s: int) -> bool:
+        """A slow save shortens a lease by the phone's wait beyond the margin, and by an eighth at most."""
+        late_s = max(0, ack.t - ack.asked_t - MARGIN_S) if ack.saw == "ack" else 0
+        return length_s - min(math.ceil(late_s), length_s // 8) <= ack.lease_s <= length_s
+
+    def told_of(self, ack: Sight) -> list[Claim]:
+        """The claims whose time left the ACK may give, to a phone that reconnects during a slow save."""
+        stay = self.holds.stay(ack.phone, ack.t)
+        reconnects = ack.saw == "ack" and not ack.afresh and stay and stay.online >= ack.t
+        if not reconnects or ack.t - ack.asked_t < SLOW_SAVE_S:
+            return []
+        return [claim for claim in self.claims.of(ack.address, ack.phone, ack.t) if ack.t < claim.end
+                and -MARGIN_S <= ack.t + ack.lease_s - claim.until <= ROUNDING_S]
+
     def firm(self, ack: Sight) -> bool:
-        return ack.lease_s == self.record.lease_s
+        return self.grants(ack, self.record.lease_s) or any(claim.may_be_firm for claim in self.told_of(ack))
 
     def known(self, router: int, hold: Hold, t: float) -> Sight | None:
         """The latest of the hold's ACKs that the router must know of."""

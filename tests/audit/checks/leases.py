@@ -266,15 +266,15 @@ def check_kinds(case: Inquiry) -> None:
     for hold in (hold for hold in case.holds.all if hold.by_dhcp):
         for ack in hold.acks:
             what, began = f"router {ack.router} gave {hold} {ack.lease_s} s", ack.asked_t
-            case.require("small_fragment.length", ack.lease_s in (case.record.lease_s, case.tentative_s), ack.t,
-                         what)
+            granted = case.grants(ack, case.record.lease_s) or case.grants(ack, case.tentative_s)
+            case.require("small_fragment.length", granted or case.told_of(ack), ack.t, what)
             if any(case.firm(old) and old.t < ack.t and case.truth.must_know(ack.router, old, ack.t)
                    for old in hold.acks):
                 case.require("small_fragment.renews_firm", case.firm(ack), ack.t, what)
             elif case.small(ack.router, began, ack.t + FLIGHT_S):
                 case.require("small_fragment.no_new_firm", not case.firm(ack) or still_firm(case, ack), ack.t,
                              what)
-            elif owed_firm(case, ack):
+            elif owed_firm(case, ack) and not case.told_of(ack):
                 case.require("small_fragment.large_is_firm", case.firm(ack), ack.t, what)
 
 
