@@ -311,7 +311,7 @@ TEST(Codec, EveryRunSurvivesTheWire) {
     const Claim& c = r.claim;
     return std::tuple(r.seq, r.address, lane == kLocations ? r.version : 0, r.phone, c.until, c.generation,
                       c.renewed, c.ended_at, c.phone, c.state, c.nonce, c.deadline.stamp, c.length,
-                      c.doubted);
+                      c.doubted, r.exits.bits());
   };
   for (int round = 0; round < 5000; ++round) {
     table::Run run{.lane = kLanes[round % 3], .from = any()};
@@ -332,6 +332,8 @@ TEST(Codec, EveryRunSurvivesTheWire) {
         record.claim.doubted = record.claim.recalled() && random.chance(0.5);
       }
       if (run.lane == kLocations && any() % 2 == 0) record.phone = tag_of(Mac::of(any()));
+      for (uint32_t names = run.lane == kLocations ? random.below(5) : 0; names > 0; --names)
+        record.exits.push_back(table::ExitList::name_of(any()));
       run.records.push_back(record);
     }
     run.to += any() / 64;

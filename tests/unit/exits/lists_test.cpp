@@ -1,0 +1,113 @@
+#include "exits/exits.hpp"
+#include "unit/admin/town.hpp"
+
+namespace tidemesh::test {
+namespace {
+
+using table::ExitList;
+using testing::ElementsAre;
+using testing::UnorderedElementsAre;
+
+constexpr size_t kLamp = 1;
+constexpr Ipv4 kAddress{0x64400005};
+constexpr Mac kPhone{{2, 0, 0, 0, 0, 1}};
+
+ExitList list_of(std::initializer_list<size_t> borders) {
+  ExitList list;
+  for (const size_t border : borders) list.push_back(ExitList::name_of(hardware_of(border)));
+  return list;
+}
+
+// A street of eight routers. The lamppost's nearest border is router 0, and routers 4 to 7 are borders too.
+class Lists : public testing::Test, table::Table::Observer {
+ protected:
+  Lists() {
+    for (const size_t border : {0, 4, 5, 6, 7}) net_[border].standings.publish(Upstream::working, 100);
+    run(40s);
+  }
+
+  void on_claim_merged(const table::Claim&, Anchor) override {}
+  void on_claim_freed(const table::Claim&) override {}
+  void on_moved(Ipv4, table::Location, table::Location) override {}
+  void on_outdated(const table::Move&, table::Location) override {}
+  void on_published(table::Lane) override {}
+
+  void run(Seconds time) {
+    for (; time > 0s; --time) {
+      net_.run(1s);
+      net_.context(kLamp).now = net_.now();
+      table_.poll();
+      exits_.poll();
+    }
+  }
+  // Gives the list that the lamppost publishes.
+  ExitList arrive(ExitList brought) {
+    table_.publish_location(kAddress, 0, {}, table::kFirmHolder, brought);
+    run(10s);
+    exits_.lists.on_arrived(kAddress, kPhone, false);
+    return exits_.lists.publish(kAddress);
+  }
+  const Stops& stops() const { return exits_.lists.plan_of(kAddress)->back(); }
+  void hear_idle(size_t border, Time asked) {
+    exits_.lists.on_message(net_.context(border).id,
+                            exits::Idle{{asked - net_.context(kLamp).started, {kAddress}}});
+  }
+
+  AdminNet net_ = town(8, 1);
+  table::Table table_{net_.context(kLamp), [](Anchor anchor) { return RouterId{anchor}; }, *this};
+  exits::Exits exits_{net_.context(kLamp), table_, net_[kLamp].mesh, net_[kLamp].borders, Ipv4{}};
+};
+
+TEST_F(Lists, ABorderTakesDatagramFlowsOnlyOnceEveryRouterKnowsThatItIsListed) {
+  EXPECT_EQ(arrive(list_of({4})), list_of({4, 0}));
+  run(4s);
+  EXPECT_THAT(stops().borders, ElementsAre(hardware_of(4), hardware_of(0)));
+  EXPECT_EQ(stops().opens, hardware_of(0));
+  run(2s);
+  EXPECT_THAT(stops().borders, ElementsAre(hardware_of(0), hardware_of(4)));
+}
+
+TEST_F(Lists, APhoneWithThreeLiveBordersKeepsToThem) {
+  EXPECT_EQ(arrive(list_of({6, 4, 5})), list_of({6, 4, 5}));
+  EXPECT_EQ(stops().opens, hardware_of(4));
+}
+
+TEST_F(Lists, ABorderThatHasFlowsIsListedAndTheFlowsTourAgain) {
+  arrive(list_of({0}));
+  const uint32_t revision = stops().revision;
+  exits_.lists.on_message(net_.context(7).id, exits::Unlisted{{kAddress}});
+  EXPECT_EQ(table_.location(kAddress).exits, list_of({0, 7}));
+  EXPECT_THAT(stops().borders, ElementsAre(hardware_of(0), hardware_of(7)));
+  EXPECT_NE(stops().revision, revision);
+}
+
+TEST_F(Lists, ABorderIsStruckOutOnlyIfItWasIdleAfterItsLastNewFlow) {
+  arrive(list_of({4}));
+  const Time while_it_took_flows = net_.now();
+  run(15s);
+  hear_idle(4, while_it_took_flows);
+  hear_idle(0, net_.now());
+  EXPECT_EQ(exits_.lists.publish(kAddress), list_of({4, 0}));
+  hear_idle(4, net_.now());
+  EXPECT_EQ(exits_.lists.publish(kAddress), list_of({0}));
+}
+
+TEST_F(Lists, AFullListGivesUpALostBorderForOneThatWorks) {
+  net_.cut(3, 4);
+  run(5s);
+  EXPECT_EQ(arrive(list_of({4, 5, 6, 7})), list_of({5, 6, 7, 0}));
+  EXPECT_EQ(stops().borders.front(), hardware_of(0));
+}
+
+TEST_F(Lists, ANameStandsForEveryBorderThatHasIt) {
+  constexpr ExitId kNamesake = 1 << ExitList::kNameBits | 4;
+  ASSERT_EQ(ExitList::name_of(kNamesake), ExitList::name_of(hardware_of(4)));
+  net_.start(3, named_settings(3), kNamesake);
+  net_[3].standings.publish(Upstream::working, 100);
+  run(20s);
+  arrive(list_of({0, 4}));
+  EXPECT_THAT(stops().borders, UnorderedElementsAre(hardware_of(0), hardware_of(4), kNamesake));
+}
+
+}  // namespace
+}  // namespace tidemesh::test
