@@ -164,8 +164,10 @@ Stops Lists::stops_for(Ipv4 address, Guest& guest, bool v4) {
         borders_.serves(exit, v4) ? add_stop(stops, exit) : unattended.push_back(exit);
     }
   }
-  // Their routes may be out of date, and probes have tried only the way home.
+  // Their routes may be out of date, and probes have tried only the way back to the best border.
+  const std::optional<ExitId> way_back = stops.borders.size() > 1 ? borders_.best(v4) : std::nullopt;
   for (const ExitId exit : unattended) add_stop(stops, exit);
+  if (way_back && !unattended.empty() && stops.borders.size() < Stops::kMost) stops.borders.push_back(*way_back);
   if (stops.borders.empty()) return stops;
   stops.opens = stops.opens.value_or(stops.borders.front());
   stops.listed = stops.borders.size();
