@@ -353,7 +353,7 @@ bool Table::fill_in(Anchor origin, const Run& run) {
   const LogId log{origin, kLocations};
   bool filled = false;
   for (const Run::Record& record : run.records) {
-    const Move move{record.address, record.version, origin, record.seq, record.phone};
+    const Move move{record.address, record.version, origin, record.seq, record.phone, record.exits};
     const Location current = location(move.address);
     if (move.seq > mark(log) || move.is(current) || !beats(move, current) ||
         abandoned(move.address, {.version = move.version}))

@@ -103,13 +103,15 @@ INLINE __u64 fingerprint_toward(const Packet& packet, const Address& peer, __u32
 // no flow.
 INLINE FlowOfPacket flow_of(__sk_buff* frame, const Packet& packet, __u32 owner) {
   FirstFragment& first = tables.first_fragments[spread(spread(owner) + packet.fragment) % kFirstFragments];
-  if (packet.payload == 0)
-    return first.owner == owner && first.id == packet.fragment ? first.flow : FlowOfPacket{0, Role::query};
-  const __u32 ports = ports_or_identifier(frame, packet);
-  const FlowOfPacket flow{fingerprint_toward(packet, packet.destination, ports),
-                          role_of(frame, packet, ports)};
-  if (packet.fragment != 0) first = {owner, packet.fragment, flow};
-  return flow;
+  FlowOfPacket flow{0, Role::query};
+  if (packet.payload != 0) {
+    const __u32 ports = ports_or_identifier(frame, packet);
+    flow = {fingerprint_toward(packet, packet.destination, ports), role_of(frame, packet, ports)};
+    if (packet.fragment != 0) first = {owner, packet.fragment, flow};
+  } else if (first.owner == owner && first.id == packet.fragment) {
+    flow = first.flow;
+  }
+  return {hidden(frame, flow.fingerprint), hidden(frame, flow.role)};
 }
 
 // Of the flow that a packet from the internet answers.

@@ -55,8 +55,9 @@ extern "C" SECTION("tc") int hub_out(__sk_buff* frame) {
     if (packet.wrapping.word == kWrongHolder) return drop(from_outside);
   }
   packet.hide_from_verifier(frame);
-  const Outcome outcome = forward<Entrance::hub>(frame, packet, packet.ttl);
+  Outcome outcome = forward<Entrance::hub>(frame, packet, packet.ttl);
   if (outcome.snag == Snag::none) return outcome.verdict;
+  outcome = {0, hidden(frame, outcome.snag), hidden(frame, outcome.mtu)};
   packet.hide_from_verifier(frame);
   if (outcome.snag == Snag::too_long && split(frame, packet, outcome.mtu)) return go_out_by_hub();
   if (outcome.snag == Snag::exit_awaited) return drop(no_route);

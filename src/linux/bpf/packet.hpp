@@ -15,6 +15,14 @@ static_assert(kTourBytes == kWrappingRoom);
 
 constexpr __u32 kIcmpHeader = 8;
 
+// Linux 6.1 walks the rest of a program once for each value that it knows a number to have. It cannot tell
+// that two readings of the length are equal.
+template <typename Number>
+INLINE Number hidden(const volatile __sk_buff* frame, Number number) {
+  const __u32 length_now = frame->len;
+  return static_cast<Number>(static_cast<__u64>(number) ^ (length_now ^ frame->len));
+}
+
 struct Packet {
   Address source;
   Address destination;
@@ -47,12 +55,10 @@ struct Packet {
     return true;
   }
 
-  // Linux 6.1 would walk the rest of the program once for each shape of header, and take four times as long
-  // to load it. It cannot tell that two readings of the length are equal.
+  // Or Linux 6.1 would take four times as long to load the programs, for all the shapes of a header.
   __attribute__((always_inline)) void hide_from_verifier(const volatile __sk_buff* frame) {
     using Word [[gnu::may_alias]] = volatile __u32;
-    const __u32 length_now = frame->len;
-    const __u32 zero = length_now ^ frame->len;
+    const __u32 zero = hidden(frame, 0U);
     for (auto* word = reinterpret_cast<Word*>(&payload); word != reinterpret_cast<Word*>(this + 1); ++word)
       *word = *word ^ zero;
   }

@@ -147,6 +147,10 @@ INLINE int stop_at_border(__sk_buff* frame, Packet& packet, bool misdirected) {
       next = packet.is_icmp_error(frame) ? visit_by_error(frame, packet, tour) : kNowhere;
     }
   }
+  next = hidden(frame, next);
+  for (__u32& stop : tour.rest) stop = hidden(frame, stop);
+  tour.claimant = hidden(frame, tour.claimant);
+  tour.ttl_and_bid = hidden(frame, tour.ttl_and_bid);
   if (next == kNowhere) return drop(no_route);
   packet.hide_from_verifier(frame);
   Receipt::Kind kind = misdirected ? Receipt::misdirected : Receipt::unclaimed;

@@ -95,12 +95,14 @@ TEST_F(Lists, ABorderIsStruckOutOnlyIfItWasIdleAfterItsLastNewFlow) {
 TEST_F(Lists, AFullListGivesUpALostBorderForOneThatWorks) {
   net_.cut(3, 4);
   run(5s);
-  EXPECT_EQ(arrive(list_of({4, 5, 6, 7})), list_of({5, 6, 7, 0}));
+  arrive(list_of({4, 5, 6, 7}));
+  run(1s);  // for the probes
+  EXPECT_EQ(exits_.lists.publish(kAddress), list_of({5, 6, 7, 0}));
   EXPECT_EQ(stops().borders.front(), hardware_of(0));
 }
 
 TEST_F(Lists, ANameStandsForEveryBorderThatHasIt) {
-  constexpr ExitId kNamesake = 1 << ExitList::kNameBits | 4;
+  constexpr ExitId kNamesake = 1 << ExitList::kNameBits | 5;
   ASSERT_EQ(ExitList::name_of(kNamesake), ExitList::name_of(hardware_of(4)));
   net_.start(3, named_settings(3), kNamesake);
   net_[3].standings.publish(Upstream::working, 100);
