@@ -234,10 +234,9 @@ def test_a_guard_that_was_removed_while_no_daemon_ran_is_back_once_one_starts(ne
         assert not heard(beyond, 1)
     with listening(lamp, GATEWAY, CLOSED) as closed:
         knock(phone, GATEWAY, CLOSED)
-        assert not heard(closed, 1)
+        assert heard(closed, 3)
     lamp.start()
     lamp.wait_ready()
-    phone.wait_to_ping(GATEWAY)
     with listening(lamp, GATEWAY, CLOSED) as closed:
         knock(phone, GATEWAY, CLOSED)
         assert not heard(closed, 3)

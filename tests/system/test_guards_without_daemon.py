@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import pytest
 
-from rig import GATEWAY, GATEWAY_MAC, Network, Node, Phone, Router, holds_for, wait_for
+from rig import GATEWAY, Network, Node, Phone, Router, holds_for, wait_for
 from rig.border import SERVER, SERVER6
 from rig.providers import connect, family_of
 from test_beside_other_settings import ip
@@ -276,21 +276,3 @@ def test_no_answer_meets_a_rule_for_the_operators_marks(net: Network) -> None:
            *[f"{family} rule add fwmark {mark} lookup 100 priority 1000" for mark in ["1", "2/6", "0x10/0x10"]])
     online_phone(net, border, lamp)
     assert border.ctl("status")["faults"] == []
-
-
-@pytest.mark.parametrize("rules_removed", [False, True], ids=["plain", "put-back"])
-def test_a_routers_ports_stay_closed_if_its_guard_is_removed_while_no_daemon_runs(
-        net: Network, rules_removed: bool) -> None:
-    _, border, lamp = district(net)
-    lamp.settings["open_ports"] = [CLOSED]
-    phone = online_phone(net, border, lamp)
-    phone.pin_gateway()
-    ip(phone, f"neighbour replace fe80::1 lladdr {GATEWAY_MAC} dev wlan0")
-    for family in ["-4", "-6"] * rules_removed:
-        rules = lamp.run(f"ip {family} rule")
-        ip(lamp, f"{family} rule delete priority 0 iif br-guest")
-        wait_for("the rule to be put back", lambda: lamp.run(f"ip {family} rule") == rules)
-    assert source_seen(phone, lamp, GATEWAY) and source_seen(phone, lamp, GATEWAY6)
-    lamp.kill()
-    lamp.run("tc qdisc delete dev br-guest clsact")
-    assert not any(source_seen(phone, lamp, address) for address in [GATEWAY, GATEWAY6] * 3)

@@ -10,37 +10,22 @@ from rig.providers import connect
 from test_beside_other_settings import ip
 from test_border import PUBLIC
 from test_border_firewall import online_phone, source_seen
-from test_guards_fail_closed import CLOSED, district, heard, listening
+from test_guards_fail_closed import district, heard
 from test_line_behind_a_modem import calling, listen, wait_until_it_is_a_far_host
 from test_tracking import OPENWRTS_NAT, WEB
 
 IPV6_RECVERR = 25
 
 
-@open_bug("no routing rule applies to an IPv4 broadcast")
-def test_a_router_takes_no_broadcast_if_its_guard_is_removed_while_no_daemon_runs(net: Network) -> None:
-    _, border, lamp = district(net)
-    phone = online_phone(net, border, lamp)
-    lamp.kill()
-    lamp.run("tc qdisc delete dev br-guest clsact")
-    with listening(lamp, "0.0.0.0", CLOSED) as service, phone.socket(kind=socket.SOCK_DGRAM) as near:
-        near.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
-        near.sendto(b"knock", ("255.255.255.255", CLOSED))
-        with the_bug():
-            assert not heard(service, 1)
-
-
-@open_bug("the routing rule takes any mark for the guard's")
-def test_a_routers_ports_stay_closed_without_its_guard_though_its_firewall_marks_packets(net: Network) -> None:
+@open_bug("nothing puts a filter back while no daemon runs")
+def test_a_routers_ports_stay_closed_if_its_guard_is_removed_while_no_daemon_runs(net: Network) -> None:
     _, border, lamp = district(net)
     phone = online_phone(net, border, lamp)
     phone.pin_gateway()
     lamp.kill()
     lamp.run("tc qdisc delete dev br-guest clsact")
-    assert not source_seen(phone, lamp, GATEWAY)
-    lamp.nft("table ip own { chain in { type filter hook prerouting priority mangle; meta mark set 1; }; }")
     with the_bug():
-        assert not source_seen(phone, lamp, GATEWAY)
+        assert not any(source_seen(phone, lamp, GATEWAY) for _ in range(5))
 
 
 @open_bug("a far host's echo ends all doubt")

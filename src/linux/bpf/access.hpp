@@ -67,10 +67,8 @@ INLINE bool answers_kernels_solicitation(__sk_buff* frame, const Packet& packet)
 }
 
 // An interface that is not a bridge keeps its own MAC address, so the kernel took the frame for another
-// host's. A routing rule drops what comes with no mark, in case this program is removed.
+// host's.
 INLINE int give_to_kernel(__sk_buff* frame) {
-  constexpr __u32 kGuarded = 1 << 30;
-  frame->mark |= kGuarded;
   helper<BPF_FUNC_skb_change_type>(frame, PACKET_HOST);
   return kPass;
 }

@@ -39,7 +39,6 @@ Interfaces::Interfaces(Roles roles, EventLoop& loop, Kernel& kernel, Listener& l
   kernel_.routes.set_hub(state_.hub);
   for (const std::string& name : roles_.mesh) kernel_.routes.close_entrance(name);
   if (!roles_.access.empty()) kernel_.routes.close_entrance(roles_.access);
-  kernel_.routes.require_guard(roles_.access);
   if (roles_.uplink.empty()) return;
   kernel_.routes.lead_to_hub_from(roles_.uplink);
   kernel_.routes.set_uplink(Upstreams());

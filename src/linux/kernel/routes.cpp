@@ -54,7 +54,6 @@ Routes::Routes(Netlink& netlink, NextHops& next_hops, const Pool& pool)
     netlink_.require(set_route(key, {RTN_BLACKHOLE}), "cannot add a route for " + to_string(key.prefix));
     set_at_once(key, RTN_BLACKHOLE);
   };
-  for (const bool v4 : {true, false}) drop({{.v4 = v4}, RouteKey::last, kClosedTable});
   for (const Prefix& each : pools_) {
     drop({each, RouteKey::last});  // in case the hub is missing
     drop({everything_like(each), RouteKey::last, kPhonesTable});
@@ -70,23 +69,6 @@ void Routes::add(const Rule& rule) {
 
 void Routes::close_entrance(const std::string& name) {
   for (const Prefix& pool : pools_) add({pool, everything_like(pool), name});
-}
-
-// An earlier daemon's guard may set no mark. And its access interface may be needed for the mesh now.
-void Routes::require_guard(const std::string& access) {
-  for (const Rule& rule : read_rules(netlink_)) {
-    if (rule.table == kClosedTable && rule.entrance != access) netlink_.attempt(remove_rule(rule));
-  }
-  if (access.empty()) return;
-  for (const Prefix all : {Prefix{.v4 = true}, Prefix{.v4 = false}})
-    guard_rules_.push_back(
-        {.from = all, .to = all, .entrance = access, .table = kClosedTable, .priority = 0, .unmarked = true});
-}
-
-void Routes::queue_add(const Rule& rule) {
-  rules_written_ = netlink_.queue(add_rule(rule));
-  if (rule.table != kClosedTable) return;
-  for (const Request& request : put_local_rule_behind(rule.from.v4)) rules_written_ = netlink_.queue(request);
 }
 
 void Routes::lead_to_hub_from(const std::string& name) {
@@ -117,7 +99,8 @@ void Routes::bar_forwarding(const ForwardingBars& bars) {
 
 void Routes::replace(std::vector<Rule>& group, std::vector<Rule> wanted) {
   for (const Rule& rule : wanted) {
-    if (std::ranges::count(group, rule) == 0) queue_add(rules_.emplace_back(rule));
+    if (std::ranges::count(group, rule) == 0)
+      rules_written_ = netlink_.queue(add_rule(rules_.emplace_back(rule)));
   }
   for (const Rule& rule : group) {
     if (std::ranges::count(wanted, rule) != 0) continue;
@@ -129,7 +112,6 @@ void Routes::replace(std::vector<Rule>& group, std::vector<Rule> wanted) {
 
 void Routes::take_over() {
   in_charge_ = true;
-  for (const Rule& rule : guard_rules_) queue_add(rules_.emplace_back(rule));
   set_uplink(uplink_);
   for (auto& [key, wanted] : routes_) write(wanted, set_route(key, way_of(wanted.target)));
   netlink_.finish();
@@ -271,7 +253,7 @@ void Routes::compare_rules(const std::vector<Rule>& rules) {
   }
   for (const Rule& rule : rules_) {
     const bool listed = std::ranges::count(rules, rule) != 0;
-    if (!listed || removed) queue_add(rule);
+    if (!listed || removed) rules_written_ = netlink_.queue(add_rule(rule));
     drifted_ |= !listed;
   }
 }

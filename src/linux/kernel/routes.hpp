@@ -46,8 +46,6 @@ class Routes {
   void set_access(int index);
   // The kernel is to forward no phone's packet from that interface, even if its guard is removed.
   void close_entrance(const std::string& name);
-  // From take_over() on, the kernel itself takes only what the guard has marked from that interface, if any.
-  void require_guard(const std::string& access);
   // Packets for the pool from that interface go to the hub, even if another network overlaps the pool.
   void lead_to_hub_from(const std::string& name);
   // So do those from these IPv4 networks, and no longer those from the last call's.
@@ -101,7 +99,6 @@ class Routes {
   void write(Wanted& wanted, const Request& request);
   bool differs(Wanted& wanted, const Way& way, const Way& found, Netlink::Batch listed_after);
   void add(const Rule& rule);
-  void queue_add(const Rule& rule);
   void replace(std::vector<Rule>& group, std::vector<Rule> wanted);
   void compare_rules(const std::vector<Rule>& rules);
   void install_default(const Prefix& everything);
@@ -110,7 +107,6 @@ class Routes {
   NextHops& next_hops_;
   std::vector<Prefix> pools_;
   std::vector<Prefix> outbound_;
-  std::vector<Rule> guard_rules_;  // which join the others at take_over()
   std::vector<Rule> rules_;
   // Parts of those.
   std::vector<Rule> network_rules_;

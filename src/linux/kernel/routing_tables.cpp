@@ -72,14 +72,6 @@ Request add_rule(const Rule& rule) { return rule_request(RTM_NEWRULE, NLM_F_CREA
 
 Request remove_rule(const Rule& rule) { return rule_request(RTM_DELRULE, 0, rule); }
 
-std::array<Request, 2> put_local_rule_behind(bool v4) {
-  const fib_rule_hdr header{
-      .family = family_of({.v4 = v4}), .table = RT_TABLE_LOCAL, .action = FR_ACT_TO_TBL};
-  std::array requests{Request(RTM_NEWRULE, NLM_F_CREATE, header), Request(RTM_DELRULE, 0, header)};
-  for (Request& each : requests) each.number(FRA_PRIORITY, 0).number<uint8_t>(FRA_PROTOCOL, RTPROT_KERNEL);
-  return requests;
-}
-
 std::vector<ListedRoute> read_routes(Netlink& netlink) {
   std::vector<ListedRoute> routes;
   netlink.dump<rtmsg>(RTM_GETROUTE, [&](const rtmsg& route, const Attributes& attributes) {

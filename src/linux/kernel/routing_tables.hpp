@@ -15,8 +15,6 @@ inline constexpr uint8_t kPhonesTable = kProtocol;
 inline constexpr uint32_t kPhonesPriority = 11600;
 // It has the mesh's default routes. pppd, for one, adds none of its own while the main table has any.
 inline constexpr uint8_t kDefaultsTable = kPhonesTable + 1;
-// It drops everything. Its rules have the priority 0, since they must come before the local table's.
-inline constexpr uint8_t kClosedTable = kPhonesTable + 2;
 inline constexpr uint32_t kMainPriority = 32766;
 
 // Names a route.
@@ -65,9 +63,6 @@ Request set_route(const RouteKey& key, const Way& way);
 // To add one that exists does nothing.
 Request add_rule(const Rule& rule);
 Request remove_rule(const Rule& rule);
-// A new rule goes behind others of its priority. So these add the kernel's rule for the local table again,
-// and remove the first of the two. If the operator has moved that rule, they change nothing.
-std::array<Request, 2> put_local_rule_behind(bool v4);
 
 // In the order of their keys, each of which comes once.
 std::vector<ListedRoute> read_routes(Netlink& netlink);
