@@ -130,8 +130,14 @@ class Life {
     opening_ = nullptr;
   }
 
+  // TCP's patience counts from its last progress, so an idle visit to its exit's side does not renew it.
+  bool is_stuck(const ConnectionEvent& event) const {
+    const bool tcp = event.host_port != 0;
+    return tcp && event.kind == Kind::ended && event.silence >= kExitPatience && !works(event.t);
+  }
+
   void on_reset(const ConnectionEvent& event) {
-    if (is_forfeit(event)) {
+    if (is_forfeit(event) || is_stuck(event)) {
       inquiry_.saw("resets_excused");
       inquiry_.saw("connections_ended", event.kind == Kind::ended);
     } else if (event.kind == Kind::ended) {

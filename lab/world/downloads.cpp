@@ -51,6 +51,14 @@ bool Downloads::on_packet(const Packet& packet) {
     if (segment->fin || segment->reset) tasks_.erase(task);
     return false;
   }
+  // As Linux does, it only answers a keep-alive, which a router's prod is.
+  const bool bare = !segment->syn && !segment->reset && !segment->fin && !segment->has_data;
+  if (bare && segment->seq == task->receiver.next - 1 && task->state == State::open &&
+      socket(*task) == nullptr) {
+    task->receiver.ack_due = now();
+    run();
+    return false;
+  }
   const std::optional<uint32_t> bytes = receive(*task, packet, *segment);
   if (!bytes) {
     if (task->state == State::open) note(*task, ConnectionEvent::Kind::ended);

@@ -54,10 +54,11 @@ struct TcpEnds {
   uint32_t ports = 0;         // the phone's, above the peer's
   uint32_t sent = 0;          // the phone's next sequence number
   uint32_t acknowledged = 0;
+  uint32_t settled = 0;  // the peer has acknowledged at least so much
   uint8_t finished = 0;  // a bit for each end
 
   bool closed() const { return finished == 3; }
-  auto fields() { return std::tie(peer, own, ports, sent, acknowledged, finished); }
+  auto fields() { return std::tie(peer, own, ports, sent, acknowledged, settled, finished); }
 };
 
 // What a phone's router remembers of one flow.

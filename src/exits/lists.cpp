@@ -48,6 +48,8 @@ std::optional<Mac> Lists::phone_at(Ipv4 address) const {
   return found != guests_.end() ? std::optional(found->second.phone) : std::nullopt;
 }
 
+bool Lists::is_stranger(Ipv4 address) const { return guests_.at(address).strange_until > context_.now; }
+
 const ExitPlan* Lists::plan_of(Ipv4 address) const {
   const auto found = guests_.find(address);
   return found != guests_.end() ? &found->second.plan : nullptr;
@@ -83,7 +85,9 @@ void Lists::on_arrived(Ipv4 address, Mac phone, bool newcomer) {
     // A router that has just started may be about to hear of it.
     if (known || now < context_.started + kLongestSplit) guest.list.push_back(listed);
   }
-  if (!newcomer && !last.known()) guest.strange_until = now + kLongestSplit;
+  // A blackout loses locations too, but not leases.
+  if (!newcomer && !last.known() && !table_.standing(phone, address).own)
+    guest.strange_until = now + kLongestSplit;
   // Its last router may have had to use a border before it could list it.
   const bool in_doubt = !known_home(guest, true) || (borders_.best(false) && !known_home(guest, false)) ||
                         outlook_.changed_at() > now - kMerge;
@@ -164,10 +168,16 @@ Stops Lists::stops_for(Ipv4 address, Guest& guest, bool v4) {
         borders_.serves(exit, v4) ? add_stop(stops, exit) : unattended.push_back(exit);
     }
   }
-  // Their routes may be out of date, and probes have tried only the way back to the best border.
-  const std::optional<ExitId> way_back = stops.borders.size() > 1 ? borders_.best(v4) : std::nullopt;
+  // Their routes may be out of date, and probes have tried only the way from the best border and back.
+  const auto pass_best = [&](size_t still_to_come) {
+    const std::optional<ExitId> best = borders_.best(v4);
+    if (best && stops.borders.back() != best && stops.borders.size() + still_to_come < Stops::kMost)
+      stops.borders.push_back(*best);
+  };
+  const bool by_best = !unattended.empty() && stops.borders.size() > 1;
+  if (by_best) pass_best(unattended.size());
   for (const ExitId exit : unattended) add_stop(stops, exit);
-  if (way_back && !unattended.empty() && stops.borders.size() < Stops::kMost) stops.borders.push_back(*way_back);
+  if (by_best) pass_best(0);
   if (stops.borders.empty()) return stops;
   stops.opens = stops.opens.value_or(stops.borders.front());
   stops.listed = stops.borders.size();

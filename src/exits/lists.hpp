@@ -30,6 +30,8 @@ class Lists {
 
   bool hosts(Ipv4 address) const { return guests_.contains(address); }
   std::optional<Mac> phone_at(Ipv4 address) const;
+  // Whether that hosted phone may have flows by a border that nobody here has heard of.
+  bool is_stranger(Ipv4 address) const;
   // Null unless it is hosted.
   const ExitPlan* plan_of(Ipv4 address) const;
 

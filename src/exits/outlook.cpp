@@ -38,6 +38,12 @@ bool Outlook::welcomes(ExitId exit, bool v4) const {
          found->second.fitness.at(v4 ? 1 : 0) == Fitness::new_flows;
 }
 
+Time Outlook::whole_since(bool v4) const {
+  const auto fit = [&](const auto& each) { return each.second.fitness.at(v4 ? 1 : 0) != Fitness::none; };
+  const bool whole = !known_.empty() && borders_.absent().empty() && std::ranges::all_of(known_, fit);
+  return whole ? changed_at_ : kNever;
+}
+
 Time Outlook::forgot_at(ExitId exit) const {
   const auto found = known_.find(exit);
   return found != known_.end() ? found->second.forgot : Time::min();

@@ -20,6 +20,8 @@ class Outlook {
   bool translated(bool v4) const { return v4 && translated_; }
   // When a border last began or ceased to be fit for flows.
   Time changed_at() const { return changed_at_; }
+  // Since when every border that any router here knows of has served that family, or kNever.
+  Time whole_since(bool v4) const;
   // When it was last found to have rebooted, or to have lost a public address.
   Time forgot_at(ExitId exit) const;
   // Called when any answer above may have changed.

@@ -7,6 +7,8 @@ namespace {
 
 // The promised 30 s, and the time to hear that a border has come back.
 constexpr Duration kPatience = 34s;
+// A border that is in reach has told the phone's router of its flows by then, even after a merge.
+constexpr Duration kTimeToClaim = 10s;
 constexpr Duration kTick = 500ms;
 // A phone's hints follow it once the roam's own messages are out of the way.
 constexpr Duration kHandAfter = 3s;
@@ -25,11 +27,12 @@ bool has_lapsed(const Hint& hint) {
   return hint.idle > (lasts ? kIdleConnection : kCalmReview);
 }
 
-// A phone is prodded whenever this changes: at doubling pauses, then at each tick once its patience is over,
-// and then seldom, since its socket may be gone.
+// A phone is prodded whenever this changes: at pauses that double to 4 s, then at each tick once its patience
+// is over, and then seldom, since its socket may be gone.
 int64_t round_of(Duration waited) {
   if (waited < 0s) return -1;
-  if (waited < kPatience) return std::bit_width(static_cast<uint64_t>(waited / kTick));
+  if (waited < 4s) return std::bit_width(static_cast<uint64_t>(waited / kTick));
+  if (waited < kPatience) return 3 + waited / 4s;
   return std::min(waited, kPatience + 12 * kTick) / kTick + waited / kCalmReview;
 }
 
@@ -104,6 +107,16 @@ void Waits::review() {
   }
 }
 
+// By its latest refusal.
+bool Waits::is_hopeless(const Hint& hint) const {
+  if (!hint.refused || !hint.waited) return false;
+  const Time refused_at = context_.now - *hint.refused;
+  const Duration waited = *hint.waited - *hint.refused;
+  const bool unclaimed = hint.ends && waited >= kTimeToClaim && !lists_.is_stranger(hint.owner) &&
+                         outlook_.whole_since(hint.flow.v4()) <= refused_at - kTimeToClaim;
+  return refused_at >= informed_at_ && (waited >= kPatience || unclaimed);
+}
+
 bool Waits::judge(Hint hint, Duration since_review) {
   if (hint.ends && hint.ends->closed()) return false;
   const Time now = context_.now;
@@ -122,9 +135,7 @@ bool Waits::judge(Hint hint, Duration since_review) {
     }
   }
   if (hint.refused) hint.waited = hint.waited.value_or(0s);
-  const bool refused_at_last =
-      hint.refused && *hint.waited - *hint.refused >= kPatience && now - *hint.refused >= informed_at_;
-  if (!hint.ended && (hint.disowned || refused_at_last)) {
+  if (!hint.ended && (hint.disowned || is_hopeless(hint))) {
     hint.ended = true;
     context_.count("exits.flows_ended");
   }
@@ -148,6 +159,8 @@ void Waits::on_message(RouterId from, const Hints& handed) {
     if (here && continues(*here, old)) here->waited = std::max(here->waited, old.waited);
     if (here && old.ends && old.confirmed && !here->confirmed && here->exit.value_or(*old.exit) == old.exit)
       std::tie(here->exit, here->confirmed) = std::pair(old.exit, true);
+    if (here && here->ends && old.ends && is_after(old.ends->settled, here->ends->settled))
+      here->ends->settled = old.ends->settled;
     tables_.keep(here.value_or(old));
     const bool calm = !old.waited && old.exit && outlook_.borders().serves(*old.exit, old.flow.v4()) &&
                       outlook_.forgot_at(*old.exit) <= context_.now - old.idle;

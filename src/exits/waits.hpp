@@ -22,6 +22,7 @@ class Waits {
  private:
   void review_within(Duration delay);
   void review();
+  bool is_hopeless(const Hint& hint) const;
   // Gives whether it is waiting.
   bool judge(Hint hint, Duration since_review);
 

@@ -69,7 +69,7 @@ enum class Passage : __u32 { leaves, refused, dropped };
 INLINE Passage unknown_flow() { return tables.steering.swept != 0 ? Passage::refused : Passage::dropped; }
 
 // For a packet that has come straight, or with no exit `named`. Nobody else will take the latter.
-VERIFIED_ONCE Passage let_flow_out(__u64 from, __u64 fingerprint, bool named) {
+VERIFIED_ONCE Passage let_flow_out(__u64 from, __u64 fingerprint, bool named, __u32 acknowledged) {
   const auto origin = __builtin_bit_cast(Origin, from);
   const auto role = static_cast<Role>(origin.role);
   const bool tcp = (fingerprint & kFlowIsTcp) != 0;
@@ -81,6 +81,10 @@ VERIFIED_ONCE Passage let_flow_out(__u64 from, __u64 fingerprint, bool named) {
     const __u32 state = role == Role::opening ? Binding::syn_sent : Binding::open;
     return bind_flow(from, fingerprint, state, 0) ? Passage::leaves : Passage::dropped;
   }
+  const bool took_anothers = binding->state == Binding::syn_sent ||
+                             (binding->state == Binding::syn_answered && !binding->is_taken_by(acknowledged));
+  if (took_anothers && named && role != Role::opening && role != Role::closing && !may_adopt(fingerprint))
+    return unknown_flow();
   use(*binding, origin.owner);
   if (role != Role::opening) binding->state = Binding::open;
   if (binding->sender == 0) binding->sender = origin.tag;

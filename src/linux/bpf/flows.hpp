@@ -130,6 +130,7 @@ struct Hint {
   __u32 ports;
   __u32 sent;  // the phone's next sequence number
   __u32 acknowledged;
+  __u32 settled;  // the peer has acknowledged at least so much
   __u32 finished;
 };
 

@@ -60,7 +60,8 @@ INLINE Passage let_out(__sk_buff* frame, const Packet& packet) {
   if (flow.role == Role::query) return Passage::leaves;
   if (flow.role == Role::opening) count_call(packet, owner, flow.fingerprint);
   return let_flow_out(origin_of(frame, packet, owner, flow.role), flow.fingerprint,
-                      packet.wrapping.has(kExit));
+                      packet.wrapping.has(kExit),
+                      tcp_number(frame, packet, __builtin_offsetof(TcpHeader, acknowledged)));
 }
 
 // A packet that names its exit is dropped in silence while that has no way out, since its connection waits.

@@ -51,10 +51,11 @@ INLINE Hint* hint_of(__u32 owner, __u64 fingerprint, bool needs) {
   return slot < Hint::kSlots ? hint_at(owner, slot) : nullptr;
 }
 
-VERIFIED_ONCE bool heed_answer(__u32 owner, __u64 fingerprint, Role role) {
+VERIFIED_ONCE bool heed_answer(__u32 owner, __u64 fingerprint, Role role, __u32 acknowledged) {
   Hint* hint = hint_of(owner, fingerprint, false);
   if (hint == nullptr) return false;
   hint->used = current_beat();
+  if (role != Role::closing) hint->settled = acknowledged;
   hint->finished |= finished_by(role, kPeerFinished);
   hint->end_wait();
   return true;
@@ -65,7 +66,8 @@ INLINE void note_answer(__sk_buff* frame, const Packet& packet) {
   const __u32 from = frame->ingress_ifindex;
   if (packet.protocol == IPPROTO_TCP && packet.payload != 0 && from != 0 && from != tables.access)
     heed_answer(owner_of(packet, packet.destination), fingerprint_of_answer(frame, packet),
-                role_of_answer(frame, packet));
+                role_of_answer(frame, packet),
+                tcp_number(frame, packet, __builtin_offsetof(TcpHeader, acknowledged)));
 }
 
 VERIFIED_ONCE bool heed_receipt(__u32 owner, __u64 fingerprint, __u32 wrapping, __u32 kind) {

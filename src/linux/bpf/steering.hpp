@@ -36,7 +36,9 @@ INLINE void note_segment(__sk_buff* frame, const Packet& packet, Role role, Hint
     hint.peer = packet.destination;
     __builtin_memcpy(hint.interface, &packet.source.words[2], sizeof hint.interface);
     hint.ports = __u32{swapped(tcp.from)} << 16 | swapped(tcp.to);
+    constexpr __u32 kWidestWindow = 1 << 30;
     hint.sent = sent;
+    hint.settled = sent - kWidestWindow;
     hint.finished *= role != Role::opening;
   } else if (role == Role::closing || (acknowledged == hint.acknowledged && !is_after(sent, hint.sent))) {
     return;

@@ -44,11 +44,13 @@ INLINE Claim claim_datagram(__u64 from, __u64 fingerprint, Claim claim) {
 
 INLINE Claim claim_segment(__u64 from, __u64 fingerprint, __u32 acknowledged, Claim claim) {
   const Binding* binding = binding_of(__builtin_bit_cast(Origin, from), fingerprint);
-  if (binding != nullptr && binding->is_taken_by(acknowledged)) return {own_exit(), Claim::kCertain};
+  const bool taken = binding != nullptr && binding->is_taken_by(acknowledged);
+  if (taken && (binding->state == Binding::open || acknowledged == binding->number + 1))
+    return {own_exit(), Claim::kCertain};
   // It may be another border's all the same, so those are asked first.
   const bool may_be_own =
       binding != nullptr && (binding->state == Binding::unsure || binding->state == Binding::open);
-  if (may_be_own && claim.bid == 0) return {own_exit(), 1};
+  if (taken || (may_be_own && claim.bid == 0)) return {own_exit(), 1};
   if (may_adopt(fingerprint)) return {claim.exit != 0 ? claim.exit : own_exit(), claim.bid};
   return tables.steering.swept != 0 ? claim : Claim{Claim::kCannotTell};
 }

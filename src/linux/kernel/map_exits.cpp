@@ -24,6 +24,7 @@ TcpEnds ends_of(const bpf::Hint& kept, bool v4) {
           kept.ports,
           kept.sent,
           kept.acknowledged,
+          kept.settled,
           static_cast<uint8_t>(kept.finished)};
 }
 
@@ -59,11 +60,12 @@ Writer frame_for_hub(uint16_t type) {
 }
 
 // As a keep-alive, with numbers that the connection has used, since a laptop's own firewall drops others.
+// It acknowledges nothing new, since BSD's stack would believe that.
 Buffer keep_alive(Bytes pseudo_header, const TcpEnds& ends) {
   constexpr uint16_t kFiveWordsAndAck = 0x5010;
   constexpr uint16_t kWindow = 0xffff;
   Writer tcp;
-  tcp.u16(ends.ports).u16(ends.ports >> 16).u32(ends.acknowledged - 1).u32(ends.sent);
+  tcp.u16(ends.ports).u16(ends.ports >> 16).u32(ends.acknowledged - 1).u32(ends.settled);
   tcp.u16(kFiveWordsAndAck).u16(kWindow).zeros(4);
   tcp.patch(16, access::checksum({pseudo_header, tcp.bytes()}), 2);
   return tcp.take();
@@ -152,8 +154,8 @@ void MapExits::keep(const Hint& hint) {
     kept.peer = address_in_maps(ends.peer);
     const bpf::Address own = address_in_maps(ends.own.value_or(ends.peer));
     std::ranges::copy(std::span(own.words).last(2), kept.interface);
-    std::tie(kept.ports, kept.sent, kept.acknowledged, kept.finished) =
-        std::tuple(ends.ports, ends.sent, ends.acknowledged, ends.finished);
+    std::tie(kept.ports, kept.sent, kept.acknowledged, kept.settled, kept.finished) =
+        std::tuple(ends.ports, ends.sent, ends.acknowledged, ends.settled, ends.finished);
   }
   kept.exit = exit_code(hint.exit);
   kept.waiting_since = beat(hint.waited);

@@ -141,6 +141,7 @@ TEST_F(Kernels, TheLabReadsAProbeThroughEitherWrappingInEitherFamily) {
   at(0).number_link(1, via(1));
   at(1).number_link(1, via(kBorder));
   at(0).set_detour(1, {.end = kBorder, .hops = {1, 1}});
+  rigs[kBorder].kernel.sweep_bindings();
   for (const bool v6 : {false, true}) {
     for (const bool detoured : {false, true}) {
       at(0).detour_anchor(1, detoured ? 1 : 0);

@@ -310,8 +310,8 @@ TEST(Codec, EveryRunSurvivesTheWire) {
   const auto fields = [](const table::Run::Record& r, Lane lane) {
     const Claim& c = r.claim;
     return std::tuple(r.seq, r.address, lane == kLocations ? r.version : 0, r.phone, c.until, c.generation,
-                      c.renewed, c.ended_at, c.phone, c.state, c.nonce, c.deadline.stamp, c.length,
-                      c.doubted, r.exits.bits());
+                      c.renewed, c.ended_at, c.phone, c.state, c.nonce, c.deadline.stamp, c.length, c.doubted,
+                      r.exits.bits());
   };
   for (int round = 0; round < 5000; ++round) {
     table::Run run{.lane = kLanes[round % 3], .from = any()};
