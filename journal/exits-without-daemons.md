@@ -30,13 +30,26 @@ All with `explore --exits --most-routers 16`. 0.5.1 fails about one seed in 400.
 |---|---|---|
 | First | 15 of 1,500 | A probe did not take the tour's path, so a border whose routes were stale seemed live. Untranslated flows stayed at a doubted provider. A phone came to a router that had not yet heard of a merge. |
 | Second | 11 of 2,000 | A doubted border was toured as an extra. A mark named a border that had just died. |
-| 614b0ee7 | 11 of 3,000 | See below. |
+| 614b0ee7 | 11 of 3,000 | A tour's legs to and from a border with no daemon were not those that probes had tried. A half-open connection at one border outbid the open one, as an acknowledgement drifted into its window. |
+| bbf01f67 | 15 of 1,200 | The test is harder here: districts that begin in pieces have NAT, and the lab's phones answer prods, which they had taken for answers. The causes are below, and open. |
+
+- **A call moves in a brief false loss** (5 seeds): a link turns slow, restarts overlap, or a daemon crashes and starts. It goes back. Letting confirmed hints keep to a silent exit for 4 s mended two of five shrunk cases,
+  since a young flow has no receipt yet and a restarted router has lost sight of the border. It would also have put off recovery from a death from 1.1 s to about 4.5 s, so it is not in.
+- **A connection by a border that this side has never heard of is reset early** (3 traced of 5). The phone's first router there treats it as a stranger, but its location does not say so to the next.
+- **A call does not go back** after its router restarts in a split (2). Not traced.
+- **A tour crosses a thin link that the phone's own upload fills** (1), and new flows wait for 2.7 s.
+- One outage in IPv6, seed 920478, is not traced. Seed 900074 is the check's fault or the router's: a download was ended 10 s after an idle visit.
+
+Two wrong guesses: that the reset came from straight segments, which skipped the gate (they now meet it), and that only the way back from a stopped border needed to be the probed one.
 
 ## What real daemons found
 
 - An ICMP error from a phone that had roamed left by the wrong border. Errors now tour.
 - Four choices among 512 slots lost 7 of a phone's 300 listeners' hints. It is eight among 2,048.
 - A border announced a lost translation before it had erased the binding, so the prod's answer was taken.
+- After a blackout, a connection whose hint was new waited 34 s, and up to 64 s with TCP's backoff. It now waits 10 s if every border serves.
+- The hub's program took 154,000 steps of Linux 6.1's verifier. Hiding a few small numbers from it made that 112,000.
+- A prod acknowledged all that the phone had sent. Linux ignores that in a keep-alive, but by reading, BSD's stack would drop data that the server never got.
 - A touring IPv4 datagram with an unfinished checksum was summed twice when it was split.
 
 The longest gaps of real programs behind three NATs, in seconds, from one run each. "Lost" is no progress in 60 s, from clients that do not reconnect. TURN was an allocation and not a whole WebRTC call.
@@ -56,10 +69,10 @@ A TURN client that would reconnect at 0.5.1's "port unreachable" after 35 s now 
 | Bugs | Outcome |
 |---|---|
 | W23, W24, O9, O15 | Fixed. Their system tests are plain. |
-| W27, W29, W31, W33, W34, W35, W38, W39, W40, W41, O10 to O13 | Their scenarios hold, and are plain. Those of datagram flows may rest on the changed promise: the flow moves, and is checked to go back. |
-| W25, W26, W30, W37 | Gone with the changed promise. Their scenarios hold with no `never_began`. |
+| W27, W29, W31, W33, W38, W39, W40, W41, O10 to O13 | Their scenarios hold, and are plain. Those of datagram flows may rest on the changed promise: the flow moves, and is checked to go back. |
+| W25, W26, W30, W34, W35, W37 | Gone with the changed promise, for which a stopped daemon counts as out of reach. Their scenarios hold with no `never_began`. |
 | W21 | Gone with it too: a call that moves at an unreported return goes back once its border says that it is unlisted. It never had a test. |
-| W32, W42 | The mechanisms are deleted. Neither has a test now: the first's scenario needed an address to be reused within 4 s, and the second was one seed. |
+| W32, W42 | Not shown to be fixed. Neither has a test now: the first's scenario needed an address to be reused within 4 s, and the second was one seed. |
 | W36 | A binding keeps its sender's tag, and the next daemon copies it. Its unit test went with the old code, and has no successor. |
 | O4, O5, O7 | Gone, since no datagram flow is held. Their unit tests went with the old code. |
 | W22 | Had been fixed before. |

@@ -66,7 +66,10 @@ std::optional<Duration> Bindings::idle(Ipv4 owner) const {
   return maps_.flows().clients->read(&owner, &used) ? std::optional(since(used, maps_.now())) : std::nullopt;
 }
 
-bool Bindings::sweep_is_due() const { return maps_.now() >= next_sweep_.load() || (in_charge() && !swept()); }
+bool Bindings::sweep_is_due() const {
+  const std::scoped_lock lock(mutex_);
+  return maps_.now() >= next_sweep_ || (in_charge() && !swept());
+}
 
 // The last daemon's programs know how old a flow is. One that they have lost began after the last sweep.
 void Bindings::add(const Binding::Key& key, const TrackedFlow& flow) {
@@ -114,6 +117,7 @@ void Bindings::sweep(const std::function<void(const Each&)>& list) {
   const auto finish = [&] {
     if (whole) publish(maps_.tables().steering.swept, 1);
     last_sweep_ = began;
+    const std::scoped_lock lock(mutex_);
     next_sweep_ = began + std::max(kSweepEvery, kRestPerWork * (maps_.now() - began));
   };
   try {

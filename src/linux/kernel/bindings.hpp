@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "linux/kernel/hub.hpp"
 #include "linux/kernel/maps.hpp"
 
@@ -52,7 +54,8 @@ class Bindings {
   Maps& maps_;
   Hub& hub_;
   Time last_sweep_ = Time::min();
-  std::atomic<Time> next_sweep_ = Time::min();
+  mutable std::mutex mutex_;  // for the next, since 32-bit MIPS has no atomics so wide
+  Time next_sweep_ = Time::min();
   std::atomic<uint32_t> phones_ = 0;
   std::atomic<uint32_t> flows_ = 0;
 };
