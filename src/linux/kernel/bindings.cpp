@@ -16,6 +16,8 @@ constexpr Duration kSweepEvery = 2s;
 constexpr int kRestPerWork = 30;
 // A packet reaches connection tracking a moment after the programs have dated it.
 constexpr Duration kMargin = 1s;
+// A router sends a datagram straight to its exit for 25 s after the last.
+constexpr Duration kLifeOfHint = 25s;
 constexpr Duration kLongAgo = 1h;
 constexpr uint16_t kDns = 53;
 
@@ -130,8 +132,9 @@ void Bindings::sweep(const std::function<void(const Each&)>& list) {
     Binding binding{};
     if (tracked[place] || !bindings.read(&keys[place], &binding)) continue;
     // A datagram is tracked anew as it leaves, but a segment of a forgotten connection is dropped.
-    const uint32_t last = (keys[place].fingerprint & bpf::kFlowIsTcp) != 0 ? binding.born : binding.used;
-    if (since(last, began) > kMargin) bindings.erase(&keys[place]);
+    const bool tcp = (keys[place].fingerprint & bpf::kFlowIsTcp) != 0;
+    const Duration kept = !tcp && binding.state == Binding::open ? kLifeOfHint + kMargin : kMargin;
+    if (since(tcp ? binding.born : binding.used, began) > kept) bindings.erase(&keys[place]);
   }
   keep_clients(std::move(owners), began);
   finish();
