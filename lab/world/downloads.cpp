@@ -51,13 +51,15 @@ bool Downloads::on_packet(const Packet& packet) {
     if (segment->fin || segment->reset) tasks_.erase(task);
     return false;
   }
-  // As Linux does, it only answers a keep-alive, which a router's prod is.
+  // A router's prod is a keep-alive. As under Linux, it opens no connection, and is no news of an open one.
   const bool bare = !segment->syn && !segment->reset && !segment->fin && !segment->has_data;
-  if (bare && segment->seq == task->receiver.next - 1 && task->state == State::open &&
-      socket(*task) == nullptr) {
-    task->receiver.ack_due = now();
-    run();
-    return false;
+  if (bare && socket(*task) == nullptr) {
+    if (task->state < State::open) return false;
+    if (segment->seq == task->receiver.next - 1) {
+      task->receiver.ack_due = now();
+      run();
+      return false;
+    }
   }
   const std::optional<uint32_t> bytes = receive(*task, packet, *segment);
   if (!bytes) {

@@ -17,6 +17,7 @@ namespace tidemesh {
 using ExitId = uint32_t;
 
 // The borders among which the kernel seeks a flow's exit. With none, packets follow the default route.
+// NOLINTNEXTLINE(bugprone-exception-escape): moving a static vector to one of its own type cannot overflow
 struct Stops {
   static constexpr size_t kMost = 5;
 

@@ -48,6 +48,7 @@ class Lists {
     Time chosen;              // when it last took new flows
   };
 
+  // NOLINTNEXTLINE(bugprone-exception-escape): as for Stops
   struct Guest {
     Mac phone;
     boost::container::static_vector<Listed, table::ExitList::kMost> list;
