@@ -784,6 +784,17 @@ def test_a_tentative_lease_that_is_renewed_slowly_is_still_promoted(lease_s: int
     assert fails("small_fragment.large_is_firm", record) != excused
 
 
+@pytest.mark.parametrize("router, excused", [(10, True), (5, False)])
+def test_a_tentative_lease_is_not_taken_for_the_time_left_of_a_firm_one(router: int, excused: bool) -> None:
+    """The firm one is unknown beyond the cut, which lasts."""
+    record = correct()
+    record.faults.pop()
+    seen(Sight(30.5, 4, "associated", 5), ack(31, 4, 5, D, FIRM), Sight(70, 4, "left", 5),
+         Sight(77, 4, "associated", router, bound=False), ack(80, 4, router, D, TENTATIVE)._replace(asked_t=77),
+         ack(105, 4, router, D, TENTATIVE))(record)
+    assert fails("small_fragment.renews_firm", record) != excused
+
+
 @pytest.mark.parametrize("cut, excused", [((5, 6), True), ((8, 9), False)])
 def test_a_fault_excuses_a_tour_only_on_its_own_path(cut: tuple[int, int], excused: bool) -> None:
     record = promenade()

@@ -156,6 +156,10 @@ class Inquiry:
                 and -MARGIN_S <= ack.t + ack.lease_s - claim.until <= ROUNDING_S]
 
     def firm(self, ack: Sight) -> bool:
+        """For certain. A firm lease may have just as long left as a tentative one lasts."""
+        return self.may_be_firm(ack) and not self.grants(ack, self.tentative_s)
+
+    def may_be_firm(self, ack: Sight) -> bool:
         return self.grants(ack, self.record.lease_s) or any(claim.may_be_firm for claim in self.told_of(ack))
 
     def known(self, router: int, hold: Hold, t: float) -> Sight | None:

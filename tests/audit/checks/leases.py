@@ -270,7 +270,7 @@ def check_kinds(case: Inquiry) -> None:
             case.require("small_fragment.length", granted or case.told_of(ack), ack.t, what)
             if any(case.firm(old) and old.t < ack.t and case.truth.must_know(ack.router, old, ack.t)
                    for old in hold.acks):
-                case.require("small_fragment.renews_firm", case.firm(ack), ack.t, what)
+                case.require("small_fragment.renews_firm", case.may_be_firm(ack), ack.t, what)
             elif case.small(ack.router, began, ack.t + FLIGHT_S):
                 case.require("small_fragment.no_new_firm", not case.firm(ack) or still_firm(case, ack), ack.t,
                              what)
