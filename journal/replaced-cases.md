@@ -500,8 +500,12 @@ a datagram flow may move while its exit is out of reach and must go back, and TC
 | `new-flow-leaves-a-restarted-border`, an expected failure | Deleted, since its address is no longer reused in time | **No replacement.** Nothing shows that its bug is mended. |
 | `lost-border-ends-its-connections`: two endings | One ending, and 60 strays | The agreed change. |
 | `wrong-hints-reset-nothing` counted corrected hints. | It counts spoilt ones, which are unconfirmed. | A hint that stayed wrong would still break `connection_kept`. **Narrower:** no confirmed hint is ever wrong. |
-| 72 unit tests of the old exits, in six files | Deleted with their code | **Thinner.** The new exits have no unit test, only scenarios and system tests. `ARivalsFlowIsToldApartAfterItsBorderRestarts` was an expected failure, and has no successor. |
-| Three broken routers | Four, with `never_go_back` | As strict. |
+| 72 unit tests of the old exits, in six files | Deleted with their code | **Thinner.** The new exits have six, all of the lists, beside scenarios and system tests. `ARivalsFlowIsToldApartAfterItsBorderRestarts` was an expected failure, and has no successor. |
+| Three broken routers | Four, with `never_go_back` | As strict. `end_no_connection` now has a call's scenario, so none shows that a TCP connection which is never ended fails. |
+| An ending needed 30 s out of reach. | `is_stuck` excuses one after 30 s with no progress, if its exit does not work then. | The agreed change, but it took datagram flows for TCP. Mended, with `CountsFromTheLastProgressOnlyForTcp`. |
+| The lab's phones took a prod for an answer. | They only answer it. | Stricter. |
+| A loop was a link crossed twice with one word of wrapping. | With one whole wrapping | Right for tours. A loop that changed the wrapping at each turn would be missed. |
+| The audit forbade any move, and any lease of another length. | It follows the two changes, traces tours, and allows what a slow save shortens. | As in the lab, with the same excuses. Each has cases on both sides of its bound. **Looser:** a lost tour may have been bound for any border. |
 | A flooded roam takes under 32 bits. | Under 33, with the same borders | Looser by that bit. Nothing bounds a roam that changes the list. |
 | `Newcomers`, `Trace`, `ListOfBorders`, `Kernels`, `ProvidersQueue` | The new interfaces | As strict. The first asks for a plan with both borders, in place of an inquiry. |
 | Five system tests kept a call through a cut or an outage. | It may move, and must go back. | The agreed change. **The return has 30 s there,** so only the simulator checks the 5 s. The random faults are fewer in their 20 s. |
@@ -541,7 +545,7 @@ a datagram flow may move while its exit is out of reach and must go back, and TC
 | A mistyped key in a bundle goes back at its first router. | `bundle` refuses it. | **Thinner:** no daemon is given an unknown key in a bundle. |
 | Tests of the old key's overlap; a late disk keeps a thief out for 30 s | Muted links; 5 s, and the thief must have been heard and refused | As strict. |
 | A line is dead when servers fall silent. | One must have answered a check before. | **Looser,** by the new rule. The old history is a unit test with the opposite verdict. |
-| Ports, windows, isolation and the resolver | Plain tests, on more cases | Stricter. The rig and the lab turn isolation off and allow unsigned orders, so few tests run with those defaults. |
+| Windows, isolation and the resolver | Plain tests, on more cases | Stricter. The rig and the lab turn isolation off and allow unsigned orders, so few tests run with those defaults. |
 
 ### Limits that were claimed
 
@@ -551,8 +555,9 @@ a datagram flow may move while its exit is out of reach and must go back, and TC
 | A firm lease loses if the clocks that a challenge asks are ahead. | **Rejected** where another clock in reach is right, since that one could be asked. |
 | A sleeper with a later lease loses its earlier address. | Accepted for a clone. **Rejected** for an idle dual-stack phone that is associated: a recall would make it name its address. |
 | A phone that names an address whose holder gave way gets it tentatively. | Accepted. A holder that has left looks like one whose new request is still on its way. |
+| A datagram flow with no border in reach waits again after its phone was off the air. | Accepted, as under 0.5.1. The phone may have reached its border meanwhile. |
 | A sleeper is recalled in a tie, or when its last router is gone, or when only lists date its visits. | Accepted. |
 | An admission from before a blackout of every router ends at a jump of the clock. | Accepted. A thief can say what a side that stayed up would. |
 | A new router with no neighbour goes by its own file. One that the order has not reached believes a thief. | Accepted. |
 
-The reader compared only the names of the new tests of saved state, settings, far hosts and radios' faults, and did not read the audit's own unit tests.
+The reader compared only the names of the new tests of saved state, settings, far hosts and radios' faults, and did not read most of the audit's own unit tests.

@@ -1,6 +1,7 @@
 #include <map>
 
 #include "checks/obligation.hpp"
+#include "world/datagram.hpp"
 
 namespace tidemesh::lab {
 namespace {
@@ -132,7 +133,7 @@ class Life {
 
   // TCP's patience counts from its last progress, so an idle visit to its exit's side does not renew it.
   bool is_stuck(const ConnectionEvent& event) const {
-    const bool tcp = event.host_port != 0;
+    const bool tcp = event.host_port != kConnectionPort;
     return tcp && event.kind == Kind::ended && event.silence >= kExitPatience && !works(event.t);
   }
 

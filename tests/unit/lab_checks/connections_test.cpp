@@ -1,4 +1,5 @@
 #include "unit/lab_checks/trial.hpp"
+#include "world/datagram.hpp"
 
 namespace tidemesh::lab {
 namespace {
@@ -71,6 +72,20 @@ TEST(ConnectionKept, LetsADatagramStrayOnlyWhileItsExitIsLostAndJustAfter) {
     EXPECT_EQ(violations(fault, 24500ms), 0);
     EXPECT_EQ(violations(fault, 25500ms), 1);
   }
+}
+
+TEST(ConnectionKept, CountsFromTheLastProgressOnlyForTcp) {
+  const auto violations = [](uint16_t host_port, Duration silence) {
+    Trial trial(4, split(10, 28, 0) + "\n" + split(30, 60, 0));
+    trial.stands(-10s, 0, 2);
+    trial.record.connections = {
+        {.t = 5s, .kind = Kind::opened, .router = 0, .host_port = host_port},
+        {.t = 45s, .kind = Kind::ended, .router = 2, .host_port = host_port, .silence = silence}};
+    return trial.violations(Check::connection_kept);
+  };
+  EXPECT_EQ(violations(443, 35s), 0);
+  EXPECT_EQ(violations(443, 29s), 1);
+  EXPECT_EQ(violations(kConnectionPort, 35s), 1);
 }
 
 TEST(ConnectionKept, IsBrokenByARouterThatEndsAConnectionEarly) {
