@@ -48,6 +48,7 @@ Two wrong guesses: that the reset came from straight segments, which skipped the
 - Four choices among 512 slots lost 7 of a phone's 300 listeners' hints. It is eight among 2,048.
 - A border announced a lost translation before it had erased the binding, so the prod's answer was taken.
 - After a blackout, a connection whose hint was new waited 34 s, and up to 64 s with TCP's backoff. It now waits 10 s if every border serves.
+- At the switch from 0.5.1 no phone has a list, and a call moved if its router was ready before its border. Tours now end at the missing borders for 3 s. Doing so after any start held up new flows in splits. And 0.5.1's programs, until the new ones took over, let tours out as plain packets.
 - The hub's program took 154,000 steps of Linux 6.1's verifier. Hiding a few small numbers from it made that 112,000.
 - A prod acknowledged all that the phone had sent. Linux ignores that in a keep-alive, but by reading, BSD's stack would drop data that the server never got.
 - A touring IPv4 datagram with an unfinished checksum was summed twice when it was split.

@@ -15,6 +15,8 @@ constexpr Duration kSpread = 5s;
 constexpr Duration kMerge = 10s;
 // For which a flow is owed its exit.
 constexpr Duration kLongestSplit = 35s;
+// Daemons that restart together are ready within so long of each other.
+constexpr Duration kStagger = 3s;
 constexpr Duration kLongestBetweenAsks = 2min;
 constexpr Duration kChoreEvery = 1s;
 // The last place is kept for a border that a fault makes necessary.
@@ -88,6 +90,8 @@ void Lists::on_arrived(Ipv4 address, Mac phone, bool newcomer) {
   // A blackout loses locations too, but not leases.
   if (!newcomer && !last.known() && !table_.standing(phone, address).own)
     guest.strange_until = now + kLongestSplit;
+  // So it is at a switch, which brings neither lists nor hints.
+  if (served_before_.erase(address) != 0 && guest.list.empty()) guest.blind_until = now + kStagger;
   // Its last router may have had to use a border before it could list it.
   const bool in_doubt = !known_home(guest, true) || (borders_.best(false) && !known_home(guest, false)) ||
                         outlook_.changed_at() > now - kMerge;
@@ -96,6 +100,11 @@ void Lists::on_arrived(Ipv4 address, Mac phone, bool newcomer) {
   const auto revision = static_cast<uint32_t>(mix(context_.id.value + ++arrivals_));
   for (Stops& stops : guest.plan) stops.revision = revision;
   replan(address, guest);
+}
+
+void Lists::on_restarted(const Preserved& last) {
+  if (tables_.inherits_hints()) return;
+  for (const auto& [address, phone] : last.delivered) served_before_.insert(address);
 }
 
 void Lists::on_withdrawn(Ipv4 address) {
@@ -178,11 +187,19 @@ Stops Lists::stops_for(Ipv4 address, Guest& guest, bool v4) {
   if (by_best) pass_best(unattended.size());
   for (const ExitId exit : unattended) add_stop(stops, exit);
   if (by_best) pass_best(0);
+  // A tour to one that is still starting is lost, so a flow that no other has waits.
+  std::vector<ExitId> awaited;
+  if (guest.blind_until > context_.now && outlook_.translated(v4) && !outlook_.alone()) {
+    for (const auto& [exit, saved] : borders_.remembered()) {
+      if (!borders_.serves(exit, v4) || !outlook_.live(exit, v4)) awaited.push_back(exit);
+    }
+  }
+  if (stops.borders.empty() && !awaited.empty()) add_stop(stops, awaited.front());
   if (stops.borders.empty()) return stops;
   stops.opens = stops.opens.value_or(stops.borders.front());
   stops.listed = stops.borders.size();
   stops.alone = outlook_.alone() && stops.borders.size() == 1 && guest.strange_until <= context_.now;
-  if (guest.wide_until <= context_.now || !unattended.empty()) return stops;
+  if (awaited.empty() && (guest.wide_until <= context_.now || !unattended.empty())) return stops;
   std::vector<std::pair<uint32_t, ExitId>> nearest;
   for (const mesh::Borders::Entry& entry : borders_.all()) {
     if (borders_.serves(entry.exit, v4) && outlook_.live(entry.exit, v4))
@@ -190,6 +207,7 @@ Stops Lists::stops_for(Ipv4 address, Guest& guest, bool v4) {
   }
   std::ranges::sort(nearest);
   for (const auto& [metric, exit] : nearest) add_stop(stops, exit);
+  for (const ExitId exit : awaited) add_stop(stops, exit);
   return stops;
 }
 
@@ -213,7 +231,7 @@ void Lists::replan(Ipv4 address, Guest& guest) {
     }
   }
   guest.replan_at = kNever;
-  for (const Time until : {guest.wide_until, guest.strange_until}) {
+  for (const Time until : {guest.wide_until, guest.blind_until, guest.strange_until}) {
     if (until > now) guest.replan_at = std::min(guest.replan_at, until);
   }
   for (const Listed& listed : guest.list) {
@@ -262,6 +280,7 @@ void Lists::on_message(RouterId from, const Idle& answer) {
 
 void Lists::poll() {
   if (!take_chore(context_.now, chore_at_, kChoreEvery)) return;
+  served_before_.clear();
   for (auto& [address, guest] : guests_) {
     if (guest.replan_at <= context_.now) replan(address, guest);
   }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <set>
+
+#include "core/preserved.hpp"
 #include "exits/balancer.hpp"
 #include "exits/messages.hpp"
 #include "exits/outlook.hpp"
@@ -19,6 +22,8 @@ class Lists {
 
   // Before the phone is delivered to. A `newcomer` has had no flows from that address.
   void on_arrived(Ipv4 address, Mac phone, bool newcomer);
+  // Before the arrivals of the phones that the last daemon delivered to.
+  void on_restarted(const Preserved& last);
   void on_withdrawn(Ipv4 address);
   // For a location that is about to be published.
   table::ExitList publish(Ipv4 address);
@@ -53,6 +58,7 @@ class Lists {
     Mac phone;
     boost::container::static_vector<Listed, table::ExitList::kMost> list;
     Time wide_until = Time::min();     // its list may lack a border, so tours take in the nearest too
+    Time blind_until = Time::min();    // it has no list, so they take in those that are yet to start too
     Time strange_until = Time::min();  // it may have flows by a border that nobody here has heard of
     Time replan_at = kNever;
     Time ask_at;
@@ -78,6 +84,7 @@ class Lists {
   const Balancer& balancer_;
   ExitTables& tables_;
   std::map<Ipv4, Guest> guests_;  // the phones that are delivered to, and this router
+  std::set<Ipv4> served_before_;  // until the next chore
   uint64_t arrivals_ = 0;
   Time chore_at_;
 };

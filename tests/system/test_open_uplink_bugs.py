@@ -74,9 +74,7 @@ def test_a_carriers_error_reaches_a_phone_from_any_address(net: Network, narrow_
             assert select.select([server], [], [], 10)[0]
 
 
-@pytest.mark.parametrize("rules", [
-    pytest.param("", id="alone"),
-    pytest.param(DROP_INVALID, id="beside-openwrts", marks=open_bug("that firewall drops the FIN first"))])
+@pytest.mark.parametrize("rules", ["", DROP_INVALID], ids=["alone", "beside-openwrts"])
 def test_a_forgotten_connection_is_reset_when_its_phone_closes_it(net: Network, rules: str) -> None:
     server = add_internet(net)
     border, lamp = routers = add_border(net, server), net.router("lamp")
@@ -93,7 +91,6 @@ def test_a_forgotten_connection_is_reset_when_its_phone_closes_it(net: Network, 
         net.settle(*routers)
         phone.wait_to_ping(SERVER)
         near.shutdown(socket.SHUT_WR)
-        with the_bug():
-            assert select.select([near], [], [], 20)[0]
+        assert select.select([near], [], [], 20)[0]
         with pytest.raises(ConnectionResetError):
             near.recv(1)

@@ -127,9 +127,10 @@ INLINE void note_let_in(__sk_buff* frame, const Packet& packet) {
 
 // So lately that connection tracking has it too.
 VERIFIED_ONCE bool has_passed_lately(__u32 owner, __u64 fingerprint) {
-  constexpr __u32 kLately = 28 * kBeatsPerSecond;
+  constexpr __u32 kSurelyTracked = 28 * kBeatsPerSecond;
   const Binding* binding = any_binding(owner, fingerprint);
-  return binding != nullptr && binding->state != Binding::marked && current_beat() - binding->used < kLately;
+  return binding != nullptr && binding->state != Binding::marked &&
+         current_beat() - binding->used < kSurelyTracked;
 }
 
 }  // namespace tidemesh::bpf

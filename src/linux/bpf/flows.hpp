@@ -199,13 +199,14 @@ struct Notes {
 
 // The exits' part of Tables.
 struct Steering {
-  __u32 in_reach[2];  // whether any border is: IPv6, then IPv4
-  __u32 has_peers;    // the district has more than one
-  __u32 adopts_ipv4;  // no border translates, so any may take up a TCP connection
-  __u32 marks_from;   // an earlier Binding::marked may name a border that has been lost since
-  __u32 swept;        // this border has an entry for every flow that its kernel tracks
-  __u32 refusals;     // of hosted phones' packets; it wraps
-  Notes alive;        // the exits that have answered a probe
+  __u32 in_reach[2];      // whether any border is: IPv6, then IPv4
+  __u32 has_peers;        // the district has more than one
+  __u32 adopts_ipv4;      // no border translates, so any may take up a TCP connection
+  __u32 marks_from;       // an earlier Binding::marked may name a border that has been lost since
+  __u32 swept;            // this border has an entry for every flow that its kernel tracks
+  __u32 last_is_foreign;  // the last daemon's programs would let a tour out as a plain packet
+  __u32 refusals;         // of hosted phones' packets; it wraps
+  Notes alive;            // the exits that have answered a probe
   Notes new_clients;
 };
 

@@ -179,6 +179,8 @@ INLINE int relay(__sk_buff* frame, Packet& packet) {
   if (tables.in_charge != 0) {
     const Outcome outcome = forward<kEntrance>(frame, packet, ttl);
     if (outcome.snag == Snag::none) return outcome.verdict;
+  } else if (tables.steering.last_is_foreign != 0 && packet.wrapping.purpose() != Purpose::straight) {
+    return drop(no_route);
   }
   packet.set_ttl(frame, ETH_HLEN, ttl);
   return needs_hubs_route(frame, packet) ? send_with_route(frame, tables.hub) : go_out_by_hub();

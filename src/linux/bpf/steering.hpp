@@ -96,14 +96,15 @@ INLINE __u32 course_of_segment(const Packet& packet, Role role, const Stops& sto
 INLINE __u32 course_of_datagram(const Packet& packet, const Stops& stops, Hint& hint, __u32 now) {
   // After such a pause it may have worked beyond a split, and after the longer its border may have forgotten
   // it.
-  constexpr __u32 kPause = 2 * kBeatsPerSecond;
-  constexpr __u32 kLife = 25 * kBeatsPerSecond;
+  constexpr __u32 kShortestVisit = 2 * kBeatsPerSecond;
+  constexpr __u32 kLifeOfHint = 25 * kBeatsPerSecond;
   const bool stranded = stops.borders[0] == 0 && !has_default_route(packet);
-  if (!stranded || now - hint.used > kPause) hint.end_wait();
+  if (!stranded || now - hint.used > kShortestVisit) hint.end_wait();
   if (stranded) refuse_here(hint, now);
   // A kernel with no border in sight may still have the way to one, as after a restart.
   if (stops.borders[0] == 0) return hint.ended ? kEnded : hint.confirmed * hint.exit;
-  if (hint.confirmed && hint.revision == stops.revision && now - hint.used < kLife && stops.has(hint.exit))
+  if (hint.confirmed && hint.revision == stops.revision && now - hint.used < kLifeOfHint &&
+      stops.has(hint.exit))
     return hint.exit;
   hint.confirmed = false;
   hint.revision = stops.revision;

@@ -74,6 +74,8 @@ Buffer keep_alive(Bytes pseudo_header, const TcpEnds& ends) {
 }  // namespace
 
 void MapExits::set_outlook(const ExitOutlook& outlook) {
+  if (std::atomic_ref(maps_.tables().in_charge) == 0)
+    publish(steering_.last_is_foreign, inherits_hints() ? 0 : 1);
   for (const int family : {0, 1})
     publish(steering_.in_reach[family], outlook.any_in_reach.at(family) ? 1 : 0);
   publish(steering_.marks_from, beat_before(outlook.lost_at, 0s));
@@ -192,6 +194,12 @@ void MapExits::prod(const Hint& hint) {
   Writer frame = frame_for_hub(ETH_P_IPV6);
   frame.u32(6U << 28).u16(kSegmentBytes).u8(IPPROTO_TCP).u8(64).put(addresses.bytes());
   hub_.send(frame.put(keep_alive(pseudo_header, ends)).bytes());
+}
+
+bool MapExits::inherits_hints() {
+  bpf::Question question{bpf::Question::hint};
+  bpf::Hint kept{};
+  return hub_.ask(question, std::as_writable_bytes(std::span(&kept, 1)));
 }
 
 void MapExits::inherit_hints() {
