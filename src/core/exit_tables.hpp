@@ -99,7 +99,8 @@ class ExitTables {
   virtual void set_outlook(const ExitOutlook& outlook) = 0;
   // An owner with no plan has the router's own.
   virtual void set_plan(Ipv4 owner, const std::optional<ExitPlan>& plan) = 0;
-  // Asks that border's kernel whether it has a way out, on a tour from the `home` of new flows.
+  // Asks that border's kernel whether it has a way out: straight, and then on a tour from the `home` of new
+  // flows.
   virtual void probe(ExitId border, std::optional<ExitId> home) = 0;
   virtual std::vector<ExitId> take_answers_to_probes() = 0;
 

@@ -177,6 +177,7 @@ Stops Lists::stops_for(Ipv4 address, Guest& guest, bool v4) {
         borders_.serves(exit, v4) ? add_stop(stops, exit) : unattended.push_back(exit);
     }
   }
+  if (guest.overflow && outlook_.live(*guest.overflow, v4)) add_stop(stops, *guest.overflow);
   // Their routes may be out of date, and probes have tried only the way from the best border and back.
   const auto pass_best = [&](size_t still_to_come) {
     const std::optional<ExitId> best = borders_.best(v4);
@@ -250,10 +251,11 @@ void Lists::on_message(RouterId from, const Unlisted& report) {
   if (borders_.find(exit) == nullptr) return;
   for (const Ipv4 address : report.phones) {
     const auto found = guests_.find(address);
-    if (found == guests_.end() || !context_.settings.pool.leasable(address) ||
-        !add(found->second, exit, true))
-      continue;
+    if (found == guests_.end() || !context_.settings.pool.leasable(address)) continue;
+    const bool listed = add(found->second, exit, true);
+    if (!listed) found->second.overflow = exit;
     replan(address, found->second);
+    if (!listed) continue;
     const table::Location location = table_.location(address);
     if (!location.known() || location.anchor != kSelf || location.exits.has(ExitList::name_of(exit)))
       continue;

@@ -57,6 +57,7 @@ class Lists {
   struct Guest {
     Mac phone;
     boost::container::static_vector<Listed, table::ExitList::kMost> list;
+    std::optional<ExitId> overflow;    // it has reported flows, and found the list full
     Time wide_until = Time::min();     // its list may lack a border, so tours take in the nearest too
     Time blind_until = Time::min();    // it has no list, so they take in those that are yet to start too
     Time strange_until = Time::min();  // it may have flows by a border that nobody here has heard of

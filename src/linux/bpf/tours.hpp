@@ -112,7 +112,7 @@ INLINE __u32 visit(__sk_buff* frame, const Packet& packet, __u32 owner, FlowOfPa
 INLINE __u32 visit_by_probe(const Packet& packet, Tour& tour) {
   if (swapped(tour.claimant) == own_exit() && tables.way_out != WayOut::open) return kNowhere;
   const __u32 next = swapped(tour.rest[0]);
-  tour = {{tour.rest[1]}, tour.claimant};
+  tour = {{tour.rest[1], tour.rest[2]}, tour.claimant};
   return next != 0 ? packet.wrapping.toward(next, Purpose::probe).word : 0;
 }
 

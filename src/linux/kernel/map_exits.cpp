@@ -100,8 +100,9 @@ void MapExits::probe(ExitId border, std::optional<ExitId> home) {
   Writer ip;
   ip.u8(0x40 | kHeaderBytes / 4).u8(0).u16(kHeaderBytes + kPaddingBytes).u32(0).u8(UINT8_MAX);
   ip.u8(bpf::Receipt::kProtocol).u16(0).u32(maps_.tables().outbound).u32(kNoHost.value);
-  ip.u32(bpf::kTourFraming4).u32(bpf::Wrapping::of(home.value_or(border), bpf::Purpose::probe, 0).word);
-  ip.u32(home ? exit_code(border) : 0).u32(exit_code(home)).zeros(8).u32(exit_code(border)).u32(0);
+  ip.u32(bpf::kTourFraming4).u32(bpf::Wrapping::of(border, bpf::Purpose::probe, 0).word);
+  ip.u32(exit_code(home)).u32(home ? exit_code(border) : 0).u32(exit_code(home)).u32(0);
+  ip.u32(exit_code(border)).u32(0);
   ip.patch(10, access::checksum({ip.bytes()}), 2);
   hub_.send(frame_for_hub(ETH_P_IP).put(ip.bytes()).zeros(kPaddingBytes).bytes());
 }

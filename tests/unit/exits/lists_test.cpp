@@ -101,6 +101,12 @@ TEST_F(Lists, AFullListGivesUpALostBorderForOneThatWorks) {
   EXPECT_EQ(stops().borders.front(), hardware_of(0));
 }
 
+TEST_F(Lists, ABorderThatHasFlowsIsTouredThoughTheListIsFull) {
+  arrive(list_of({0, 4, 5, 6}));
+  exits_.lists.on_message(net_.context(7).id, exits::Unlisted{{kAddress}});
+  EXPECT_THAT(stops().borders, testing::Contains(hardware_of(7)));
+}
+
 TEST_F(Lists, ANameStandsForEveryBorderThatHasIt) {
   constexpr ExitId kNamesake = 1 << ExitList::kNameBits | 5;
   ASSERT_EQ(ExitList::name_of(kNamesake), ExitList::name_of(hardware_of(4)));
