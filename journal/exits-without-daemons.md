@@ -42,6 +42,15 @@ All with `explore --exits --most-routers 16`. 0.5.1 fails about one seed in 400.
 
 Two wrong guesses: that the reset came from straight segments, which skipped the gate (they now meet it), and that only the way back from a stopped border needed to be the probed one.
 
+## A starved storm
+
+`storm --routers 150 --phones 12000 --seconds 31 --slow 80` in the simulator, at dcc5f8ad, one run each. The breaks with NAT that were read are new flows that wait 2 to 3 s as routers die. They are not traced.
+
+| Seed | 9101 | 9102 | 9103 |
+|---|---|---|---|
+| `roam_reached` broken, with NAT | 146 | 1 | 1 |
+| Without | 986 | 0 | 1 |
+
 ## What real daemons found
 
 - An ICMP error from a phone that had roamed left by the wrong border. Errors now tour.

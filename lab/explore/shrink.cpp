@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "scenario/tidy.hpp"
+#include "scenario/truth.hpp"
 
 namespace tidemesh::lab {
 namespace {
@@ -77,6 +78,15 @@ constexpr auto kEasings = std::to_array<void (*)(Scenario&)>({
     },
 });
 
+// Routers that have never met a border lose its connections for a reason of their own.
+bool has_strangers_to_a_nat(const Scenario& scenario) {
+  if (!scenario.nat) return false;
+  const Truth truth(scenario);
+  std::vector<RouterIndex> running = all_routers(scenario);
+  std::erase_if(running, [&](RouterIndex router) { return !truth.running(router); });
+  return !running.empty() && truth.members(running.front()).size() < running.size();
+}
+
 class Shrinker {
  public:
   Shrinker(Scenario scenario, const std::function<bool(const Scenario&)>& fails, size_t tries)
@@ -105,6 +115,7 @@ class Shrinker {
     Scenario candidate = best_;
     change(candidate);
     candidate = tidy(std::move(candidate));
+    if (has_strangers_to_a_nat(candidate) && !has_strangers_to_a_nat(best_)) return;
     --tries_left_;
     if (fails_(candidate)) best_ = std::move(candidate);
   }
