@@ -52,3 +52,9 @@ An [earlier fix](bugs/later-order-is-undone.md#two-blackouts-with-no-wall-clock)
 With no operator's key, every router's bans and switches used to count. That was [listed as a limit](limits-of-orders.md), but it was a default. Routers now refuse them, unless `unsigned_orders` is set. Bans on a disk still open and hold.
 
 **Tests.** `test_by_default_a_lamppost_cannot_ban_a_phone_everywhere`, `RevokedOrders.*`, `PushedClocks.*`, `SignedBans.*`, `AnAdmissionWithNoWallClockOutlastsARestartAndAMerge`, `WithNoWallClockOnlyOneFromBetweenTwoBlackoutsIsMovedAtTheMerge`, `test_a_signed_unban_after_a_blackout_beats_an_earlier_ban_beyond_the_split`.
+
+## A slower catch-up
+
+Overruled orders are records of their own, so one history of `RoutersAgreeAfterRandomCutsAndRestarts` has 18,000 records for 5,000 phones. Its routers took 38 s to agree, against the test's 35 s.
+A router pulled a megabyte that it had meanwhile got elsewhere, and its other neighbours' news waited for that. A pull that brings nothing new for 2 s now loses its turn, which made it 32 s. The other 29 histories take 18 s at most.
+The needless pull itself remains: its sums are those of its start. Only clang's builds drew that history, since the test's draws depend on the order in which arguments are evaluated.

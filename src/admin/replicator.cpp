@@ -13,7 +13,8 @@ constexpr size_t kSumsInMessage = 160;
 constexpr size_t kRoomForRecords = Channels::kMaxMessage - 29;
 // For one message, so that a search for a few slots does not hold up the router.
 constexpr size_t kMostScanned = 8192;
-// Neighbours mostly have the same, so they are pulled from in turn. One that is silent loses its turn.
+// Neighbours mostly have the same, so they are pulled from in turn. One that brings nothing new loses
+// its turn.
 constexpr Duration kTurn = 2s;
 // Clocks that differ by less are put right by the next message that is sent anyway.
 constexpr Duration kWorthTelling = 2s;
@@ -115,13 +116,15 @@ void Replicator::on_message(NeighbourId from, const Records& message) {
   source_ = &peer;
   source_was_pulled_ = message.cause != Records::Cause::news;
   const uint64_t refusals = records_.refusals();
+  const size_t learnt = peer.learnt;
   records::Unpacker all(message.packed);
   while ((heard_ = all.next()) != nullptr) records_.hear(*heard_);
   if (!all.ok()) context_.count("malformed_messages");
   source_ = nullptr;
   if (records_.refusals() != refusals && peer.ask_again.due() == kNever)
     context_.after(peer.ask_again, kAskAgainAfter, [this, from] { compare_again(from); });
-  if (message.cause == Records::Cause::pulled && peer.pull_heard) peer.pull_heard = context_.now;
+  if (message.cause == Records::Cause::pulled && peer.pull_heard && peer.learnt != learnt)
+    peer.pull_heard = context_.now;
   if (message.cause == Records::Cause::last_pulled) peer.pull_heard.reset();
   records::Unpacker in(message.packed);
   const Record* record = in.next();
