@@ -56,7 +56,7 @@ Two wrong guesses: that the reset came from straight segments, which skipped the
 - An ICMP error from a phone that had roamed left by the wrong border. Errors now tour.
 - Four choices among 512 slots lost 7 of a phone's 300 listeners' hints. It is eight among 2,048.
 - A border announced a lost translation before it had erased the binding, so the prod's answer was taken.
-- After a blackout, a connection whose hint was new waited 34 s, and up to 64 s with TCP's backoff. It now waits 10 s if every border serves.
+- After a blackout, a connection whose hint was new waited 34 s, and up to 64 s with TCP's backoff. It now waits 10 s if every border serves and its router knows no exit for it. Without that last condition, it reset connections to a network that their border lacked for a while.
 - At the switch from 0.5.1 no phone has a list, and a call moved if its router was ready before its border. Tours now end at the missing borders for 3 s. Doing so after any start held up new flows in splits. And 0.5.1's programs, until the new ones took over, let tours out as plain packets.
 - Probes took a tour's way to a border with no daemon, and hinted packets the straight way, which could be stale (2 of 17 audits). A probe now takes both.
 - A split took a lost border off a full list, and it found no room on its return, so connections were reset (2 of 3 runs with nine borders). A fifth border is now toured unlisted; that was not run again on real daemons.

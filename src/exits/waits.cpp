@@ -112,7 +112,8 @@ bool Waits::is_hopeless(const Hint& hint) const {
   if (!hint.refused || !hint.waited) return false;
   const Time refused_at = context_.now - *hint.refused;
   const Duration waited = *hint.waited - *hint.refused;
-  const bool unclaimed = hint.ends && waited >= kTimeToClaim && !lists_.is_stranger(hint.owner) &&
+  const bool unclaimed = hint.ends && !hint.exit && waited >= kTimeToClaim &&
+                         !lists_.is_stranger(hint.owner) &&
                          outlook_.whole_since(hint.flow.v4()) <= refused_at - kTimeToClaim;
   return refused_at >= informed_at_ && (waited >= kPatience || unclaimed);
 }
