@@ -8,6 +8,7 @@
 #include "base/random.hpp"
 #include "base/timer.hpp"
 #include "core/host.hpp"
+#include "core/roam_meter.hpp"
 #include "core/settings.hpp"
 
 namespace tidemesh {
@@ -48,6 +49,7 @@ struct Context {
   // none.
   bool restarting = false;
   Counters counters;
+  RoamMeter roams;
   // Hashes of a staged change's label, or 0: an order to repeat for an outsider, and the last that a
   // neighbour spoke of.
   std::function<uint32_t()> switch_ordered = [] { return 0U; };
