@@ -37,6 +37,30 @@ VERIFIED_ONCE __u32 tag_of_holder(__u32 address) {
   return mac != 0 ? sender_tag(swapped(mac) >> 16) : 0;
 }
 
+// IPv6's wrapping has no room for the tag, so the flow label has it, beyond this.
+constexpr __u32 kSendersLabel = 0x74000 - 1;
+
+INLINE __u32 flow_label(__sk_buff* frame) {
+  __u32 start = 0;
+  load(frame, ETH_HLEN, start);
+  return swapped(start) & kLabelMask;
+}
+
+INLINE bool set_label(__sk_buff* frame, __u32 label) {
+  __u32 start = 0;
+  return load(frame, ETH_HLEN, start) &&
+         store(frame, ETH_HLEN, swapped((swapped(start) & ~kLabelMask) | label), BPF_F_RECOMPUTE_CSUM);
+}
+
+// Its sender_tag(), or 0 if it has come bare from another router.
+INLINE __u16 sender_of(__sk_buff* frame, const Packet& packet) {
+  __u16 in_option = 0;
+  load(frame, ETH_HLEN + sizeof(iphdr) + 2, in_option);
+  const __u32 in_label = flow_label(frame) - kSendersLabel;
+  const __u32 named = packet.v6 ? in_label * is_below(in_label, sender_tag(0xffff) + 1) : swapped(in_option);
+  return hidden(frame, packet.wrapped ? named : tag_of_holder(swapped(owner_of(packet, packet.source))));
+}
+
 INLINE __u32 reversed(__u32 ports) { return ports << 16 | ports >> 16; }
 
 // As Packet::ports, with a ping's identifier for both.
