@@ -257,7 +257,7 @@ void Presence::review_by(Station& station, Time due) {
 
 void Presence::review(Station& station) {
   review_by(station, context_.now + (station.routed.empty() ? kMerge : kRepeatUnclaimed));
-  if (!readiness_.caught_up()) return;
+  if (!readiness_.caught_up()) return withdraw_barred(station);
   review_by(station, station.use.next_lapse());
   const bool disconnected = station.where.state == State::disconnected;
   const Time gone = disconnected ? silent_at(context_, station.probe_until) : Time::min();
@@ -290,6 +290,13 @@ void Presence::review(Station& station) {
     probes_.begin_in_turn(station);
   preserve_use(station);
   review_by(station, prefixes_.review(station));
+}
+
+// A table that may lack much gives no station a route, but one lease in it is enough to end one.
+void Presence::withdraw_barred(Station& station) {
+  for (const Ipv4 address : Addresses(station.routed)) {
+    if (station.use.standing(address).barred()) withdraw(address);
+  }
 }
 
 void Presence::preserve_use(Station& station) {

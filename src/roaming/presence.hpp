@@ -76,6 +76,7 @@ class Presence {
   void probe(Station& station, Duration how_long);
   void review_by(Station& station, Time due);
   void review(Station& station);
+  void withdraw_barred(Station& station);
   void preserve_use(Station& station);
 
   table::PhoneTag tag_for(const Station& station, Ipv4 address) const;

@@ -59,5 +59,29 @@ TEST_F(Squatter, ItsRoutersLogIsNotHeldForARouterThatIsDead) {
   EXPECT_TRUE(locates_at(1, 11, bystander->address));
 }
 
+// No later location takes the route from it, since the holder's router stands still too.
+struct SquatterAtAStarvedRouter : Street, testing::WithParamInterface<Duration> {};
+
+INSTANTIATE_TEST_SUITE_P(AStallOrAPause, SquatterAtAStarvedRouter, testing::Values(4s, 8s));
+
+TEST_P(SquatterAtAStarvedRouter, LosesTheAddressOnceItsRouterHasTheLease) {
+  run(12s);
+  cut(1);
+  run(3s);
+  const Phone& holder = join(1, kAddress, 0);
+  run(2s);
+  Phone& squatter = stranger(2, kAddress);
+  roam(squatter, 2);
+  run(20ms);
+  ASSERT_TRUE(hosts(2, squatter));
+  posts[2].stalled = true;
+  run(GetParam());
+  posts[0].stalled = true;
+  posts[2].stalled = false;
+  mend(1);
+  ASSERT_TRUE(run_until(5s, [&] { return !posts[2].router->leases(holder.mac).empty(); }));
+  EXPECT_FALSE(hosts(2, squatter));
+}
+
 }  // namespace
 }  // namespace tidemesh::roaming::test
