@@ -48,10 +48,13 @@ void Probes::end(Station& station) {
   station.probe_until = Time::min();
 }
 
+// A phone may have come back unreported since the others, so the last is as late as can still be answered.
 void Probes::repeat(Station& station, Duration interval) {
+  constexpr Duration kTimeToAnswer = 100ms;
   send(station);
-  if (context_.now + interval <= station.probe_until)
-    repeat_after(station, interval, std::min(2 * interval, kAnswerWait));
+  if (context_.now + 2 * kTimeToAnswer > station.probe_until) return;
+  repeat_after(station, std::min(interval, station.probe_until - kTimeToAnswer - context_.now),
+               std::min(2 * interval, kAnswerWait));
 }
 
 // A phone answers only for the address that it is using.

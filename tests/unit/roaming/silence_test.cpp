@@ -87,6 +87,23 @@ TEST_F(Silence, APhoneIsProbedForAsLongAsItHasToAnswer) {
   EXPECT_EQ(guest.thrown_off, 0);
 }
 
+// It has come back unreported, and sends nothing by itself.
+TEST_F(Silence, APhoneHasTimeToAnswerTheLastProbeBeforeItsRecall) {
+  guest.awake = false;
+  run(12s);
+  send(guest, arp(2, guest.mac, guest.address, kGateway, kGatewayMac));
+  run(2ms);
+  tell(1, guest, StationEvent::connected);
+  ASSERT_TRUE(run_until(100ms, [&] { return !hosts(0, guest); }));
+  posts[1].router.reset();
+  run(1800ms);
+  guest.awake = true;
+  guest.dozes = 60ms;
+  run(3s);
+  EXPECT_TRUE(hosts(0, guest));
+  EXPECT_EQ(guest.thrown_off, 0);
+}
+
 TEST_F(Silence, APhoneIsProbedAfreshAfterAStallOfAnyLength) {
   guest.dozes = 60ms;
   for (const Duration stall : {220ms, 900ms}) {
