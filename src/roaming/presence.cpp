@@ -26,6 +26,12 @@ constexpr Duration kRepeatUnclaimed = 30s;
 // A renewal repeats a location that is older than this, for routers that freed it when the lease seemed over.
 constexpr Duration kRepeatOnRenewal = 2s;
 
+void note_coming(Station& station, Time arrived) {
+  const Whereabouts& where = station.where;
+  if (station.routed.empty() && arrived > where.displaced && (station.came == kNever || !where.may_be_here()))
+    station.came = arrived;
+}
+
 }  // namespace
 
 Presence::Presence(Context& context, table::Table& table, const table::Readiness& readiness, mesh::Mesh& mesh,
@@ -106,6 +112,7 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
                            Time arrived) {
   Station& station = this->station(phone);
   Whereabouts& where = station.where;
+  note_coming(station, arrived);
   if (context_.now > arrived + kShortWait) last_late_ = context_.now;
   // An access point reports nothing when a station that it lists comes back.
   if (!where.may_be_here() && where.heard < arrived - kFresh) station.use.begin_visit(where.heard);
@@ -160,6 +167,7 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
     station.welcomed = {};
   }
   station.evictions.forget_request(arrived - kFresh);
+  note_coming(station, arrived);
   where.state = State::here;
   on_sighting(phone, std::nullopt, Sighting::arrival, Medium::link, arrived);
 }
@@ -179,6 +187,8 @@ void Presence::on_listed(Station& station, Time associated) {
 
 void Presence::on_request(const access::LeaseRequest& request) {
   Station& station = this->station(request.phone);
+  station.leaseless |= std::ranges::none_of(table_.claims().of(request.phone),
+                                            [&](const Claim& record) { return record.live(context_.now); });
   if (request.kind != access::LeaseRequest::Kind::renewing) station.evictions.on_asking();
   if (request.kind != access::LeaseRequest::Kind::selecting)
     station.newcomer = !request.address && station.routed.empty() &&
@@ -202,6 +212,10 @@ void Presence::on_claim_published(const Claim& record) {
   const auto found = stations_.find(record.phone);
   if (found == stations_.end() || !readiness_.caught_up()) return;
   Station& station = found->second;
+  if (record.live(context_.now) && std::exchange(station.leaseless, false)) {
+    context_.count("visitors");
+    station.came = kNever;
+  }
   if (station.where.state == State::disconnected && !station.has_route(record.address) &&
       station.use.standing(record.address).wins() &&
       judge(station.where, locate(station, record.address), true, context_.now) == Verdict::take)
@@ -209,8 +223,10 @@ void Presence::on_claim_published(const Claim& record) {
 }
 
 void Presence::on_claim_heard(const Claim& record) {
-  if (const auto found = stations_.find(record.phone); found != stations_.end())
-    found->second.newcomer = false;
+  const auto found = stations_.find(record.phone);
+  if (found == stations_.end()) return;
+  found->second.newcomer = false;
+  if (record.live(context_.now)) found->second.leaseless = false;
 }
 
 void Presence::on_given_up(Mac phone, Ipv4 address) {
@@ -486,7 +502,10 @@ void Presence::announce(Station& station, Ipv4 address) {
                                             helpers_.exits.publish(address));
   // The old router knows a winner that has not come here yet.
   if (!winner_unheard) station.came_from = before.known() ? before.anchor : kSelf;
-  if (station.came_from != kSelf) helpers_.handover.begin(move, station.came_from, station.phone, seen);
+  const Time came = std::exchange(station.came, kNever);
+  if (station.came_from == kSelf) return;
+  if (came != kNever && !earlier_self(station.came_from)) context_.roams.begin(address, came);
+  helpers_.handover.begin(move, station.came_from, station.phone, seen);
 }
 
 void Presence::withdraw(Ipv4 address) {
@@ -496,6 +515,7 @@ void Presence::withdraw(Ipv4 address) {
   helpers_.routes.stop_delivering(address);
   helpers_.exits.on_withdrawn(address);
   roll_call_.remove(address);
+  context_.roams.end(address, context_.now);
 }
 
 void Presence::displace(const Outbid& by) {

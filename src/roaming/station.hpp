@@ -51,6 +51,8 @@ struct Station {
   Time doubted_since = kNever;             // it lacks a route, and has not answered
   Anchor came_from = kSelf;                // by the table, when it last arrived
   bool newcomer = false;                   // it has asked for any address, and had none
+  bool leaseless = false;                  // it has asked for a lease, and had none running
+  Time came = kNever;                      // the first sign of a visit for which it has no route yet
   std::optional<Ipv4> preserved;           // the routed address that the next daemon will know to be in use
   Timer review;
 
