@@ -109,6 +109,8 @@ InterfaceSetup::Outcome InterfaceSetup::look(const Wishes& wishes) {
   for (const Link& link : state().links) {
     if (link.enabled) attempt(link.name, [&] { undo_.turn_off(link, kHarmfulFeatures); });
     if (mesh_indices.contains(link.bridge)) attempt(link.name, [&] { let_fragments_in(link); });
+    if (mesh_indices.contains(link.index) || mesh_indices.contains(link.bridge))
+      attempt(link.name, [&] { undo_.stop_searching(link); });
     if (lans.contains(link.index)) attempt(link.name, [&] { let_answers_in(link); });
   }
   // After an error, something that is wanted of that interface may not have been asked for.

@@ -99,6 +99,12 @@ void Undo::stop_snooping(const Link& bridge) {
     netlink_.require(set_snooping(bridge.index, false), "cannot turn multicast snooping off");
 }
 
+void Undo::stop_searching(const Link& radio) {
+  if (!want({"searches", radio.name, "1"}, mesh_points_.searches_needlessly(radio.index))) return;
+  if (const int error = mesh_points_.set_searching(radio.index, false))
+    fail(error, "cannot set mesh_nolearn");
+}
+
 void Undo::turn_off(const Link& link, std::span<const std::string_view> features) {
   const std::vector<std::string> on = features_.which_are_on(link.name, features);
   for (const std::string_view feature : features) {
@@ -140,6 +146,7 @@ void Undo::restore(const Entry& entry, const Link* link, const std::vector<LinkA
   if (entry.kind == "feature") features_.set(link->name, entry.value, true);
   if (entry.kind == "down") netlink_.attempt(enable_link(link->index, true));
   if (entry.kind == "snooping") netlink_.attempt(set_snooping(link->index, true));
+  if (entry.kind == "searches") mesh_points_.set_searching(link->index, true);
   if (entry.kind == "proxies")
     netlink_.attempt(set_proxies(link->index, std::strtoul(entry.value.c_str(), nullptr, 10)));
   if (entry.kind == "isolated") netlink_.attempt(isolate_port(link->index, false));

@@ -4,6 +4,7 @@
 
 #include "linux/kernel/features.hpp"
 #include "linux/kernel/links.hpp"
+#include "linux/kernel/mesh_points.hpp"
 #include "linux/kernel/sysctls.hpp"
 
 namespace tidemesh::os {
@@ -25,6 +26,7 @@ class Undo {
   void isolate(const Link& port);
   void stop_proxying(const Link& port);
   void stop_snooping(const Link& bridge);
+  void stop_searching(const Link& radio);
   void turn_off(const Link& link, std::span<const std::string_view> features);
   void keep_down(const Link& link);
   void add_address(const Link& link, const LinkAddress& address);
@@ -64,6 +66,7 @@ class Undo {
   Netlink& netlink_;
   Sysctls sysctls_;
   Features features_;
+  MeshPoints mesh_points_;
   std::vector<Entry> entries_;
 };
 
