@@ -427,8 +427,9 @@ Verdict Presence::seek(Station& station, Ipv4 address) {
       return wait_until(station.take_backs.ready_at(context_.now, 1));
     if (own && other != kSelf && where.displaced > context_.now - kAnswerWait)
       clones_.suspect(station.phone, address, other);
-    // Two phones use one address on credit. Each gets a lease of its own if it is made to ask.
-    if (!own && station.use.standing(address).unclaimed()) {
+    // Two phones use one address on credit. Each gets a lease of its own if it is made to ask. Until the
+    // router is ready, this one's may be among those still to come.
+    if (!own && station.use.standing(address).unclaimed() && readiness_.ready()) {
       // The other may have a claim, which its location has outrun. Then there is a conflict to report.
       if (station.last_shared > context_.now - kFresh) return wait_until(station.last_shared + kFresh);
       if (station.last_shared > context_.now - kMerge) {
