@@ -7,7 +7,8 @@
 namespace tidemesh::lab {
 namespace {
 
-constexpr size_t kMaxNeighbours = 16;
+// As in Linux. With few, probes to many phones ask again for each, and run into the limit on ARP.
+constexpr size_t kMaxNeighbours = 1024;
 constexpr Duration kArpInterval = 750ms;
 constexpr Duration kLinuxArpRetry = 1s;
 constexpr uint16_t kDiscardPort = 9;
