@@ -24,7 +24,7 @@ inline constexpr __u64 kQuickTurn = 800;
 // Beyond this wait, every phone's share halves with each kHalving more.
 inline constexpr __u64 kCrowdedQueue = 300'000'000;
 inline constexpr __u64 kHalving = 1 << 25;
-// A packet may wait the first, and up to the second the longer its phone has had none through.
+// A packet may wait the first, and up to the second the longer its flow has had none through.
 inline constexpr __u64 kLongQueue = 400'000'000;
 inline constexpr __u64 kLongestQueue = 1'000'000'000;
 inline constexpr __u64 kLongestSparseWait = 150'000'000;
@@ -91,6 +91,7 @@ class Usage {
   }
 
   Shares shares;
+  Pauses pauses;
 
  private:
   struct Entry {
@@ -137,7 +138,7 @@ struct Outlet {
       sparse = small && sparse_has_room(now, flow, bytes);
       if (sparse) all_sparse += bytes;
     }
-    const Fate fate = sparse ? Fate{Lane::sparse} : admit_bulk(moment, offer, small, usage.shares);
+    const Fate fate = sparse ? Fate{Lane::sparse} : admit_bulk(moment, offer, small, usage);
     if (fate.lane == Lane::dropped) {
       dropped += bytes;
       return fate;
@@ -194,27 +195,30 @@ struct Outlet {
 
   // A `small` packet is one that found the sparse lane full. All of those together have one share.
   __attribute__((always_inline)) Fate admit_bulk(const Moment& moment, const Offer& offer, bool small,
-                                                 Shares& shares) {
+                                                 Usage& usage) {
     const auto [busy, shortest] = turns.drain_to(moment.queue / moment.pace, part_of_queue());
     // What a byte takes in one of the busy queues.
     const __u64 turn = greater(busy, 1) * moment.pace * moment.slowness / 1024;
-    Share& share = shares.of(moment.now, offer.link, small ? kOverflow : offer.phone);
+    Share& share = usage.shares.of(moment.now, offer.link, small ? kOverflow : offer.phone);
     // Nobody is ahead on a link that nobody waits for.
     const __u64 lead = moment.queue <= kShaperBurst
                            ? turns.length(share.queue)
                            : turns.lead(share, 2 * kLongestQueue / moment.pace + 64 * kFullFrame);
     const __u32 queue = turns.queue_for(share, lead, shortest);
-    const __u64 quiet = share.quiet(moment.now);
-    const __u64 longest = lesser(kLongQueue + quiet / 4, kLongestQueue);
+    const __u64 flow = scattered(scattered(offer.phone ^ offer.link << 22) + offer.ports);
+    // Each loss doubles a sender's pause, so a phone's drops should fall on its busiest flows.
+    const __u64 pause = lesser(usage.pauses.of(moment.now, flow), 4 * (kLongestQueue - kLongQueue));
+    const __u64 longest = kLongQueue + pause / 4;
     if (small ? moment.wait() > kLongestSparseWait : turns.length(queue) * turn > longest) return {};
 
-    const __u64 chance = signal_chance(lead, turn);
-    // A sender that has paused can slow down no further, and each loss doubles its pause.
-    const bool spared = quiet > (chance < 1024 ? kPause + moment.wait() : kHunger);
+    const __u64 chance = signal_chance(beyond(lead, pause * 3 / 8 / turn), turn);
+    // A phone that has paused can slow down no further.
+    const bool spared = share.quiet(moment.now) > (chance < 1024 ? kPause + moment.wait() : kHunger);
     const bool signal = !spared && draw(moment.now) < chance;
     if (signal && (!offer.markable || chance > kMostMarks)) return {};
     // A lead that is left from a crowded time would stay for good with a sender that never pauses.
     const bool forgiven = lead > turns.length(queue) && usual_wait < kCrowdedQueue * 3 / 4;
+    usage.pauses.end(moment.now, flow);
     turns.add(moment.now, share, queue, offer.bytes);
     if (chance < 1024) turns.set_lead(share, lead + offer.bytes - (forgiven ? offer.bytes / 8 : 0));
     const bool backlogged = turn > kQuickTurn && lead * turn > greater(kBacklog, 2 * kFullFrame * turn);

@@ -48,6 +48,26 @@ class Shares {
   Share sets_[512][kWays];
 };
 
+// When each flow last had a packet through a bulk lane. A flow has two slots, which it shares with others, so
+// its pause may read short if both are shared with busy ones.
+class Pauses {
+ public:
+  __attribute__((always_inline)) __u64 of(__u64 now, __u64 flow) const {
+    const auto since = [&](__u16 tick) { return static_cast<__u16>((now >> Share::kTickShift) - tick); };
+    const __u64 first = since(ticks_[flow >> 52]);
+    return (first + beyond(since(ticks_[(flow >> 40) % kSlots]), first)) << Share::kTickShift;
+  }
+
+  __attribute__((always_inline)) void end(__u64 now, __u64 flow) {
+    ticks_[flow >> 52] = ticks_[(flow >> 40) % kSlots] = now >> Share::kTickShift;
+  }
+
+ private:
+  static constexpr __u32 kSlots = 4096;
+
+  __u16 ticks_[kSlots];
+};
+
 // Reckons what is in each queue of a bulk lane. All that hold anything move equally fast, so one position, in
 // bytes, stands for the heads of them all.
 struct Turns {

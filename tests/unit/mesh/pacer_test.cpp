@@ -270,6 +270,34 @@ TEST(FairDrop, APhoneThatPausesAfterALossIsSparedTheNext) {
   EXPECT_GT(losses, 100);
 }
 
+TEST(FairDrop, AFlowThatHasPausedGetsPastItsPhonesBusyOnes) {
+  bpf::Usage usage{};
+  bpf::Outlet outlet{.ns_per_byte = 4000};
+  for (uint64_t ms = 10'000; ms < 100'000; ++ms) {
+    const auto lost = [&](uint32_t phone, uint32_t ports) {
+      return outlet.admit(ms * 1'000'000, {1500, 1, phone, ports}, usage).lane == bpf::Lane::dropped;
+    };
+    lost(ms % 5, 0);
+    if (ms % 2000 != 0) continue;
+    ASSERT_FALSE(lost(0, 1)) << ms;
+  }
+  EXPECT_GT(outlet.dropped, outlet.passed);
+}
+
+TEST(FairDrop, APhoneGainsNoShareByUsingEachPortOnce) {
+  for (const uint32_t phones : {4, 15, 100}) {
+    bpf::Usage usage{};
+    bpf::Outlet outlet{.ns_per_byte = 4000};
+    std::vector<double> passed(phones);
+    for (uint32_t ms = 10'000; ms < 200'000; ++ms) {
+      const uint32_t phone = ms % phones;
+      const bpf::Offer offer{1500, 1, phone, phone == 0 ? ms : 0};
+      passed[phone] += outlet.admit(uint64_t{ms} * 1'000'000, offer, usage).lane != bpf::Lane::dropped;
+    }
+    EXPECT_LT(passed[0], 1.1 * std::ranges::min(passed)) << phones;
+  }
+}
+
 TEST_F(Pacer, ManyFlowsGetAPhoneOneShare) {
   connect({});
   flows.assign(32, {10ms, 1500, 1000});
