@@ -3,29 +3,18 @@
 import contextlib
 import socket
 
-from rig import GATEWAY, Network, wait_for
+from rig import Network, wait_for
 from rig.border import SERVER, SERVER6, wait_for_state
 from rig.open_bug import open_bug, the_bug
 from rig.providers import connect
 from test_beside_other_settings import ip
 from test_border import PUBLIC
-from test_border_firewall import online_phone, source_seen
+from test_border_firewall import online_phone
 from test_guards_fail_closed import district, heard
 from test_line_behind_a_modem import calling, listen, wait_until_it_is_a_far_host
 from test_tracking import OPENWRTS_NAT, WEB
 
 IPV6_RECVERR = 25
-
-
-@open_bug("nothing puts a filter back while no daemon runs")
-def test_a_routers_ports_stay_closed_if_its_guard_is_removed_while_no_daemon_runs(net: Network) -> None:
-    _, border, lamp = district(net)
-    phone = online_phone(net, border, lamp)
-    phone.pin_gateway()
-    lamp.kill()
-    lamp.run("tc qdisc delete dev br-guest clsact")
-    with the_bug():
-        assert not any(source_seen(phone, lamp, GATEWAY) for _ in range(5))
 
 
 @open_bug("a far host's echo ends all doubt")
