@@ -86,6 +86,18 @@ bool turning(const Entry& first, const Entry& second) {
          (first.turning || second.turning);
 }
 
+// A router repeats a location when its phone's exits change, though the phone stands still. The repeat may
+// still be on its way.
+bool just_repeated(const Inquiry& inquiry, Ipv4 address, const Entry& first, const Entry& second) {
+  if (first.claims != second.claims || first.location != second.location) return false;
+  Duration made = kForever;
+  for (const TableEvent* event : inquiry.said.about(address)) {
+    if (event->kind == EventKind::location && event->version == std::max(first.version, second.version))
+      made = std::min(made, event->t);
+  }
+  return made != kForever && made >= inquiry.end - inquiry.timeline.known_limit(inquiry.end);
+}
+
 void compare(Inquiry& inquiry, const TableDump& one, const TableDump& other, std::set<Ipv4>& passed) {
   inquiry.checked(Check::tables_equal);
   for (const TableDump* table : {&one, &other}) {
@@ -97,7 +109,9 @@ void compare(Inquiry& inquiry, const TableDump& one, const TableDump& other, std
                          first.version == second.version;
       if (equal || first.expiring || second.expiring) continue;
       passed.insert(lease.address);
-      if (in_flux(inquiry, lease.address) || turning(first, second)) continue;
+      if (in_flux(inquiry, lease.address) || turning(first, second) ||
+          just_repeated(inquiry, lease.address, first, second))
+        continue;
       inquiry.violate(Check::tables_equal, other.t, "for {}, {} has [{}] and {} has [{}]",
                       to_string(lease.address), inquiry.router(one.router), describe(inquiry, first),
                       inquiry.router(other.router), describe(inquiry, second));

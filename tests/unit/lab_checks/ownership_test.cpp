@@ -373,6 +373,25 @@ TEST(TablesEqual, LetsALateDumpDifferOnlyByNewsThatIsOnRecord) {
   }
 }
 
+TEST(TablesEqual, LetsAStillPhonesLocationsDifferOnlyByARepeatOfTheLastFiveSeconds) {
+  for (const bool moved : {false, true}) {
+    for (const Duration ago : {4900ms, 5100ms}) {
+      Trial trial(2);
+      trial.stands(30s, 0, 0);
+      trial.acks(40s, 0, 0);
+      LeaseView lease{.address = kAddress, .holder = true, .remaining = 1h, .shown_for = 1h};
+      lease.location.emplace();
+      trial.record.tables.push_back({.router = 0, .leases = {lease}});
+      lease.location->version = 2;
+      if (moved) lease.location->router = {1};
+      trial.record.tables.push_back({.router = 1, .leases = {lease}});
+      const Duration t = trial.scenario.length + trial.record.tail - ago;
+      trial.record.table_events.push_back({t, 1, kAddress, 0, kNone, 0, 2, EventKind::location});
+      EXPECT_EQ(trial.violations(Check::tables_equal), moved || ago > 5s);
+    }
+  }
+}
+
 TEST(ConflictSettled, ThrowsOffTheLoserWithinTenSecondsOfTheMerge) {
   expect_deadline(50s, [](Duration thrown_off) {
     Trial trial(24, split(1, 40, 11));
