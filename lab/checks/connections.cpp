@@ -114,7 +114,8 @@ class Life {
     const Duration heard = event.t - event.silence - timeline_.reach_limit(event.t - event.silence);
     // A router that was apart from the exit may not have heard of the merge when the phone comes.
     const auto usable = [&](Duration t) {
-      return works(t) && timeline_.together(exit(), place(event.t), t, t);
+      return works(t) && timeline_.together(exit(), place(event.t), t, t) &&
+             !timeline_.silent_between(exit(), place(t), t);
     };
     while (worked >= heard && usable(worked)) worked -= kLook;
     const bool was_lost = worked >= heard;
@@ -134,7 +135,19 @@ class Life {
   // TCP's patience counts from its last progress, so an idle visit to its exit's side does not renew it.
   bool is_stuck(const ConnectionEvent& event) const {
     const bool tcp = event.host_port != kConnectionPort;
-    return tcp && event.kind == Kind::ended && event.silence >= kExitPatience && !works(event.t);
+    if (!tcp || event.kind != Kind::ended || works(event.t)) return false;
+    return event.silence >= kExitPatience || has_only_idled(event);
+  }
+
+  // A keep-alive was answered on such a visit, of which no word has come to this side of the split.
+  bool has_only_idled(const ConnectionEvent& event) const {
+    const Duration since = event.t - kExitPatience;
+    const auto is_progress = [&](const Delivery& delivery) {
+      return inquiry_.scenario.steps[delivery.step].phone == event.phone && delivery.bytes > 0 &&
+             since < delivery.t && delivery.t <= event.t;
+    };
+    return !in_reach(since) && !timeline_.ever_together(exit(), event.router, since, event.t) &&
+           std::ranges::none_of(inquiry_.record.deliveries, is_progress);
   }
 
   void on_reset(const ConnectionEvent& event) {

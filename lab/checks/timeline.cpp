@@ -174,6 +174,17 @@ void Timeline::follow_links() {
       std::ranges::for_each(edges(router), hit, &Truth::Edge::link);
   }
   std::ranges::stable_sort(faults_, {}, &Fault::t);
+  // Radios lose as much by themselves, and routers must bear it.
+  constexpr Duration kShortestSilence = 100ms;
+  std::vector<LinkSpec> links = scenario_.links;
+  for (const Step& step : scenario_.steps) {
+    for (const LinkChange& change : step.links) {
+      const Duration before = links[change.link].delay;
+      change.apply(links[change.link]);
+      const Duration longer = links[change.link].delay - before;
+      if (longer >= kShortestSilence) silences_.push_back({change.link, step.t, step.t + longer});
+    }
+  }
 }
 
 void Timeline::add_era(Eras& eras, Duration t, const std::function<bool(RouterIndex)>& counts) const {
@@ -356,12 +367,26 @@ bool Timeline::usable_sometime(LinkIndex link, Duration from, Duration to) const
 }
 
 std::vector<uint32_t> Timeline::hops_from(RouterIndex router, Duration from, Duration to) const {
+  return hops_over(router, [&](LinkIndex link) { return usable_sometime(link, from, to); });
+}
+
+bool Timeline::silent_between(RouterIndex a, RouterIndex b, Duration t) const {
+  const auto carries = [&](LinkIndex link) {
+    return usable_sometime(link, t, t) && std::ranges::none_of(silences_, [&](const Silence& silence) {
+             return silence.link == link && silence.begin <= t && t < silence.end;
+           });
+  };
+  return !silences_.empty() && hops_over(a, carries)[b] == kNone;
+}
+
+std::vector<uint32_t> Timeline::hops_over(RouterIndex router,
+                                          const std::function<bool(LinkIndex)>& counts) const {
   std::vector<uint32_t> hops(routers_.size(), kNone);
   std::vector<RouterIndex> queue{router};
   hops[router] = 0;
   for (size_t next = 0; next < queue.size(); ++next) {
     for (const Truth::Edge& edge : edges(queue[next])) {
-      if (hops[edge.to] != kNone || !usable_sometime(edge.link, from, to)) continue;
+      if (hops[edge.to] != kNone || !counts(edge.link)) continue;
       hops[edge.to] = hops[queue[next]] + 1;
       queue.push_back(edge.to);
     }

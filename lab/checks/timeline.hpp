@@ -111,6 +111,10 @@ class Timeline {
   // Over the links that were usable at some moment of that time.
   std::vector<uint32_t> hops_from(RouterIndex router, Duration from, Duration to) const;
 
+  // A link whose delay grows carries nothing for that long, just as if it had been cut. Every way between the
+  // two has such a link at `t`, or none at all.
+  bool silent_between(RouterIndex a, RouterIndex b, Duration t) const;
+
   // These look at the faults in (after, until].
   std::span<const Fault> faults(Duration after, Duration until) const;
   // One was on a path between two of the routers that is longer than the shortest by at most one hop or a
@@ -139,6 +143,13 @@ class Timeline {
     std::vector<std::pair<Duration, Disk>> disks;
   };
 
+  struct Silence {
+    LinkIndex link;
+    Duration begin;
+    Duration end;
+  };
+
+  std::vector<uint32_t> hops_over(RouterIndex router, const std::function<bool(LinkIndex)>& counts) const;
   static Eras::const_iterator era_at(const Eras& eras, Duration t);
   static std::span<const Era> eras_in(const Eras& eras, Duration from, Duration to);
   void follow_routers(const std::function<size_t(Duration)>& leases_at);
@@ -155,6 +166,7 @@ class Timeline {
   std::vector<Router> routers_;
   std::vector<std::vector<Duration>> toggles_;  // by link: it becomes usable at the even ones
   std::vector<Fault> faults_;
+  std::vector<Silence> silences_;
   Eras running_;
   Eras settled_;  // without the routers that are still catching up
   std::vector<Merge> merges_;

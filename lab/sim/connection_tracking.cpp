@@ -41,10 +41,10 @@ Tcp after(Tcp state, Kind kind, bool reply) {
 }
 
 Duration timeout_of(Protocol protocol, const ConnectionTracking::Entry& entry) {
-  // By state. That of close_wait is raised from 60 s by os::InterfaceSetup.
+  // By state. os::InterfaceSetup raises that of close_wait from 60 s, and UDP's too.
   constexpr std::array<Seconds, 9> kTcp{0s, 120s, 60s, 5 * 24h, 120s, 2h, 30s, 120s, 10s};
   if (protocol == Protocol::tcp) return kTcp.at(static_cast<size_t>(entry.state));
-  return protocol == Protocol::udp && entry.assured ? 120s : 30s;
+  return protocol == Protocol::udp ? 180s : 30s;
 }
 
 }  // namespace
@@ -64,14 +64,13 @@ ConnectionTracking::Ends ConnectionTracking::ends_of(const Packet& packet, bool 
 ConnectionTracking::State ConnectionTracking::see(Time now, const Packet& packet, bool outward,
                                                   bool may_begin) {
   // A datagram flow is a stream, and kept longer, once it has been answered and has lasted this long.
-  constexpr Duration kStream = 2s;
   if (now >= listed_at_ + 60s) list(now);
   const bool tcp = packet.protocol == Protocol::tcp;
   const Ends ends = ends_of(packet, outward);
   const auto old = entries_.find(ends);
   const bool known = old != entries_.end() && now < old->second.until &&
                      !(tcp && old->second.state >= Tcp::time_wait && kind_of(packet) == syn);
-  Entry entry = known ? old->second : Entry{.began = now, .inbound = !outward};
+  Entry entry = known ? old->second : Entry{.inbound = !outward};
   const bool reply = outward == entry.inbound;
   if (tcp) {
     const Tcp next = after(entry.state, kind_of(packet), reply);
@@ -80,7 +79,6 @@ ConnectionTracking::State ConnectionTracking::see(Time now, const Packet& packet
     entry.state = next;
   }
   if (!known && !may_begin) return State::fresh;
-  entry.assured |= entry.answered && (tcp ? entry.state == Tcp::established : now > entry.began + kStream);
   // A reset ends at once a connection that has had no other answer.
   entry.until =
       entry.state == Tcp::closed && !entry.answered ? now : now + timeout_of(packet.protocol, entry);

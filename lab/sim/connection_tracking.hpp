@@ -33,12 +33,10 @@ class ConnectionTracking {
   };
 
   struct Entry {
-    Time began;
     Time until;
     Tcp state = Tcp::none;
     bool inbound = false;   // the peer began it
     bool answered = false;  // by the other end
-    bool assured = false;
   };
 
   // As nftables' `ct state`, but a packet of a flow that has had no answer is `established` too.

@@ -104,8 +104,8 @@ class ExitTables {
   virtual void probe(ExitId border, std::optional<ExitId> home) = 0;
   virtual std::vector<ExitId> take_answers_to_probes() = 0;
 
-  // Before it takes over: whether the last daemon's programs have hints that this one can read.
-  virtual bool inherits_hints() = 0;
+  // Before it takes over: the borders that the last daemon's plan listed. Nothing if its programs cannot say.
+  virtual std::optional<std::vector<ExitId>> last_borders(Ipv4 owner) = 0;
   virtual std::vector<Hint> hints() = 0;
   virtual std::optional<Hint> hint(Ipv4 owner, Fingerprint flow) = 0;
   // A new one is dropped if there is no room.

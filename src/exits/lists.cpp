@@ -19,8 +19,8 @@ constexpr Duration kLongestSplit = 35s;
 constexpr Duration kStagger = 3s;
 constexpr Duration kLongestBetweenAsks = 2min;
 constexpr Duration kChoreEvery = 1s;
-// The last place is kept for a border that a fault makes necessary.
-constexpr size_t kMostByChoice = ExitList::kMost - 1;
+// The other places are kept for borders that faults make necessary.
+constexpr size_t kMostByChoice = 3;
 
 bool contains(const Stops& stops, ExitId exit) { return std::ranges::count(stops.borders, exit) != 0; }
 
@@ -40,7 +40,7 @@ Lists::Lists(Context& context, table::Table& table, mesh::Mesh& mesh, Outlook& o
       balancer_(balancer),
       tables_(context.host.exit_tables()) {
   // No location keeps the router's own list through a restart.
-  guests_[outbound].wide_until = kNever;
+  guests_[outbound] = {.arrived = context.now, .wide_until = kNever};
   outlook.watch([this] { replan_all(); });
   balancer.on_change = [this] { replan_all(); };
 }
@@ -49,8 +49,6 @@ std::optional<Mac> Lists::phone_at(Ipv4 address) const {
   const auto found = guests_.find(address);
   return found != guests_.end() ? std::optional(found->second.phone) : std::nullopt;
 }
-
-bool Lists::is_stranger(Ipv4 address) const { return guests_.at(address).strange_until > context_.now; }
 
 const ExitPlan* Lists::plan_of(Ipv4 address) const {
   const auto found = guests_.find(address);
@@ -78,33 +76,34 @@ bool Lists::is_live(const Listed& listed) {
 
 void Lists::on_arrived(Ipv4 address, Mac phone, bool newcomer) {
   const Time now = context_.now;
-  Guest& guest = guests_[address] = {.phone = phone, .ask_at = now + kSpread};
+  Guest& guest = guests_[address] = {.phone = phone, .arrived = now, .ask_at = now + kSpread};
   const table::Location last = table_.location(address);
   for (size_t place = 0; place < last.exits.size() && !last.retired && !newcomer; ++place) {
     const Listed listed{last.exits[place], now + kSpread - table_.age(last), now};
-    const bool known = !borders_of(listed).empty();
-    if (!known) guest.strange_until = now + kLongestSplit;
     // A router that has just started may be about to hear of it.
-    if (known || now < context_.started + kLongestSplit) guest.list.push_back(listed);
+    if (!borders_of(listed).empty() || now < context_.started + kLongestSplit) guest.list.push_back(listed);
   }
-  // A blackout loses locations too, but not leases.
-  if (!newcomer && !last.known() && !table_.standing(phone, address).own)
-    guest.strange_until = now + kLongestSplit;
-  // So it is at a switch, which brings neither lists nor hints.
-  if (served_before_.erase(address) != 0 && guest.list.empty()) guest.blind_until = now + kStagger;
+  // A blackout loses locations, but not leases. The phone's connections have hung since it began.
+  if (!newcomer && !last.known() && table_.standing(phone, address).own) guest.arrived = Time::min();
+  // Locations do not outlast a restart of every router in reach, and 0.5.1 has no lists at all.
+  if (const auto served = served_before_.extract(address)) {
+    for (const ExitId exit : served.mapped().value_or(std::vector<ExitId>{})) add(guest, exit, true);
+    if (!served.mapped() && guest.list.empty()) guest.blind_until = now + kStagger;
+  }
   // Its last router may have had to use a border before it could list it.
   const bool in_doubt = !known_home(guest, true) || (borders_.best(false) && !known_home(guest, false)) ||
                         outlook_.changed_at() > now - kMerge;
   if (in_doubt && !newcomer) guest.wide_until = now + kMerge;
   // Hints from an earlier visit must not pass for this one's.
-  const auto revision = static_cast<uint32_t>(mix(context_.id.value + ++arrivals_));
+  const auto revision = static_cast<uint32_t>(mix(mix(context_.id.value) + ++arrivals_));
   for (Stops& stops : guest.plan) stops.revision = revision;
   replan(address, guest);
 }
 
 void Lists::on_restarted(const Preserved& last) {
-  if (tables_.inherits_hints()) return;
-  for (const auto& [address, phone] : last.delivered) served_before_.insert(address);
+  const bool can_say = tables_.last_borders({}).has_value();
+  for (const auto& [address, phone] : last.delivered)
+    served_before_[address] = can_say ? tables_.last_borders(address) : std::nullopt;
 }
 
 void Lists::on_withdrawn(Ipv4 address) {
@@ -125,16 +124,22 @@ ExitList Lists::publish(Ipv4 address) {
   return published;
 }
 
-// One that is `needed` takes the place of the oldest that is lost. If that returns with flows, it says so.
+// One that is `needed` takes the place of one that is lost: for good if possible, or else the latest, which
+// has the youngest flows. If that returns with flows, it says so.
 bool Lists::add(Guest& guest, ExitId exit, bool needed) {
   if (find(guest, exit) != nullptr) return true;
   const auto live = [&](const Listed& listed) { return is_live(listed); };
-  if (!needed && (guest.list.size() == ExitList::kMost ||
+  if (!needed && (guest.list.size() >= ExitList::kMost - 1 ||
                   std::cmp_greater_equal(std::ranges::count_if(guest.list, live), kMostByChoice)))
     return false;
   if (guest.list.size() == ExitList::kMost) {
-    const auto lost = std::ranges::find_if_not(guest.list, live);
-    if (lost == guest.list.end()) return false;
+    const auto lost = std::ranges::min_element(guest.list, {}, [&](const Listed& listed) {
+      Time lost_at = context_.now - kLongestSplit;
+      for (const ExitId each : borders_of(listed)) lost_at = std::max(lost_at, outlook_.stopped_at(each));
+      return std::tuple(lost_at == kNever, lost_at > context_.now - kLongestSplit,
+                        guest.list.data() - &listed);
+    });
+    if (live(*lost)) return false;
     guest.list.erase(lost);
   }
   const bool is_router = guest.wide_until == kNever;
@@ -177,7 +182,6 @@ Stops Lists::stops_for(Ipv4 address, Guest& guest, bool v4) {
         borders_.serves(exit, v4) ? add_stop(stops, exit) : unattended.push_back(exit);
     }
   }
-  if (guest.overflow && outlook_.live(*guest.overflow, v4)) add_stop(stops, *guest.overflow);
   // Their routes may be out of date, and probes have tried only the way from the best border and back.
   const auto pass_best = [&](size_t still_to_come) {
     const std::optional<ExitId> best = borders_.best(v4);
@@ -199,7 +203,7 @@ Stops Lists::stops_for(Ipv4 address, Guest& guest, bool v4) {
   if (stops.borders.empty()) return stops;
   stops.opens = stops.opens.value_or(stops.borders.front());
   stops.listed = stops.borders.size();
-  stops.alone = outlook_.alone() && stops.borders.size() == 1 && guest.strange_until <= context_.now;
+  stops.alone = outlook_.alone() && stops.borders.size() == 1;
   if (awaited.empty() && (guest.wide_until <= context_.now || !unattended.empty())) return stops;
   std::vector<std::pair<uint32_t, ExitId>> nearest;
   for (const mesh::Borders::Entry& entry : borders_.all()) {
@@ -232,7 +236,7 @@ void Lists::replan(Ipv4 address, Guest& guest) {
     }
   }
   guest.replan_at = kNever;
-  for (const Time until : {guest.wide_until, guest.blind_until, guest.strange_until}) {
+  for (const Time until : {guest.wide_until, guest.blind_until}) {
     if (until > now) guest.replan_at = std::min(guest.replan_at, until);
   }
   for (const Listed& listed : guest.list) {
@@ -252,10 +256,12 @@ void Lists::on_message(RouterId from, const Unlisted& report) {
   for (const Ipv4 address : report.phones) {
     const auto found = guests_.find(address);
     if (found == guests_.end() || !context_.settings.pool.leasable(address)) continue;
-    const bool listed = add(found->second, exit, true);
-    if (!listed) found->second.overflow = exit;
+    if (!add(found->second, exit, true)) {
+      // Some of those in its way may have no flows left.
+      found->second.ask_at = context_.now;
+      continue;
+    }
     replan(address, found->second);
-    if (!listed) continue;
     const table::Location location = table_.location(address);
     if (!location.known() || location.anchor != kSelf || location.exits.has(ExitList::name_of(exit)))
       continue;

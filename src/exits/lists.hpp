@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "core/preserved.hpp"
 #include "exits/balancer.hpp"
@@ -35,8 +35,7 @@ class Lists {
 
   bool hosts(Ipv4 address) const { return guests_.contains(address); }
   std::optional<Mac> phone_at(Ipv4 address) const;
-  // Whether that hosted phone may have flows by a border that nobody here has heard of.
-  bool is_stranger(Ipv4 address) const;
+  Time arrival_of(Ipv4 hosted) const { return guests_.at(hosted).arrived; }
   // Null unless it is hosted.
   const ExitPlan* plan_of(Ipv4 address) const;
 
@@ -56,11 +55,10 @@ class Lists {
   // NOLINTNEXTLINE(bugprone-exception-escape): as for Stops
   struct Guest {
     Mac phone;
+    Time arrived;
     boost::container::static_vector<Listed, table::ExitList::kMost> list;
-    std::optional<ExitId> overflow;    // it has reported flows, and found the list full
-    Time wide_until = Time::min();     // its list may lack a border, so tours take in the nearest too
-    Time blind_until = Time::min();    // it has no list, so they take in those that are yet to start too
-    Time strange_until = Time::min();  // it may have flows by a border that nobody here has heard of
+    Time wide_until = Time::min();   // its list may lack a border, so tours take in the nearest too
+    Time blind_until = Time::min();  // it has no list, so they take in those that are yet to start too
     Time replan_at = kNever;
     Time ask_at;
     Duration asked_after{};
@@ -85,7 +83,8 @@ class Lists {
   const Balancer& balancer_;
   ExitTables& tables_;
   std::map<Ipv4, Guest> guests_;  // the phones that are delivered to, and this router
-  std::set<Ipv4> served_before_;  // until the next chore
+  // With the borders that the last daemon toured, if that is known. Until the next chore.
+  std::map<Ipv4, std::optional<std::vector<ExitId>>> served_before_;
   uint64_t arrivals_ = 0;
   Time chore_at_;
 };

@@ -22,6 +22,8 @@ class Outlook {
   Time changed_at() const { return changed_at_; }
   // Since when every border that any router here knows of has served that family, or kNever.
   Time whole_since(bool v4) const;
+  // Since when a known border has served neither family, or kNever.
+  Time stopped_at(ExitId exit) const { return known_.at(exit).stopped; }
   // When it was last found to have rebooted, or to have lost a public address.
   Time forgot_at(ExitId exit) const;
   // Called when any answer above may have changed.

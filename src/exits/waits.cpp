@@ -107,13 +107,14 @@ void Waits::review() {
   }
 }
 
-// By its latest refusal.
+// By its latest refusal. A connection that first shows itself long after its phone came has made no progress
+// since then, and any border that nobody here has heard of has been out of reach for as long.
 bool Waits::is_hopeless(const Hint& hint) const {
   if (!hint.refused || !hint.waited) return false;
   const Time refused_at = context_.now - *hint.refused;
   const Duration waited = *hint.waited - *hint.refused;
   const bool unclaimed = hint.ends && !hint.exit && waited >= kTimeToClaim &&
-                         !lists_.is_stranger(hint.owner) &&
+                         lists_.arrival_of(hint.owner) <= refused_at - kPatience &&
                          outlook_.whole_since(hint.flow.v4()) <= refused_at - kTimeToClaim;
   return refused_at >= informed_at_ && (waited >= kPatience || unclaimed);
 }

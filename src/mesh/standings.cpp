@@ -27,10 +27,12 @@ void Standings::publish(Upstreams upstream, uint8_t preference, const std::vecto
     take({{context_.id, last.serial + 1, upstream, preference, translates, networks}}, std::nullopt);
 }
 
-// The disk has only whole hours.
+// The disk has only whole hours. At a restart the kernel may be using that border still, so it is only just
+// lost.
 void Standings::recall(uint32_t hardware, const SavedBorder& saved) {
+  const bool in_use = context_.restarting && saved.lost_for == 0h;
   take({{.id = RouterId::first_of(hardware), .translates = saved.translates},
-        static_cast<uint32_t>((saved.lost_for + 30min) / 1s)},
+        in_use ? 0 : static_cast<uint32_t>((saved.lost_for + 30min) / 1s)},
        std::nullopt);
 }
 

@@ -12,7 +12,7 @@ class ExitList {
  public:
   using Name = uint16_t;
   static constexpr int kNameBits = 12;
-  static constexpr size_t kMost = 4;
+  static constexpr size_t kMost = Stops::kMost;
 
   static Name name_of(ExitId border) { return (border ^ border >> kNameBits) % kNameMask + 1; }
 
@@ -35,6 +35,8 @@ class ExitList {
 
  private:
   static constexpr Name kNameMask = (1 << kNameBits) - 1;
+
+  static_assert(kMost * kNameBits <= 64);
 
   uint64_t bits_ = 0;
 };

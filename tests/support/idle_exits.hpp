@@ -11,7 +11,7 @@ class IdleExits : public ExitTables {
   void set_plan(Ipv4, const std::optional<ExitPlan>&) override {}
   void probe(ExitId, std::optional<ExitId>) override {}
   std::vector<ExitId> take_answers_to_probes() override { return {}; }
-  bool inherits_hints() override { return true; }
+  std::optional<std::vector<ExitId>> last_borders(Ipv4) override { return std::vector<ExitId>{}; }
   std::vector<Hint> hints() override { return kept; }
   std::optional<Hint> hint(Ipv4, Fingerprint) override { return std::nullopt; }
   void keep(const Hint&) override {}

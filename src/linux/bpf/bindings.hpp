@@ -14,10 +14,7 @@ struct Origin {
 };
 
 INLINE __u64 origin_of(__sk_buff* frame, const Packet& packet, __u32 owner, Role role) {
-  __u16 tag = 0;
-  if (!packet.v6 && packet.wrapped) load(frame, ETH_HLEN + sizeof(iphdr) + 2, tag);
-  tag = packet.v6 || packet.wrapped ? swapped(tag) : tag_of_holder(packet.source.words[3]);
-  return __builtin_bit_cast(__u64, Origin{owner, tag, static_cast<__u16>(role)});
+  return __builtin_bit_cast(__u64, Origin{owner, sender_of(frame, packet), static_cast<__u16>(role)});
 }
 
 INLINE Binding* any_binding(__u32 owner, __u64 fingerprint) {
@@ -60,7 +57,7 @@ VERIFIED_ONCE bool bind_flow(__u64 origin, __u64 fingerprint, __u32 state, __u32
 INLINE void use(Binding& binding, __u32 owner) {
   const __u32 now = current_beat();
   if ((now ^ binding.used) >= kBeatsPerSecond) note_client(owner, now);
-  binding.on_used(now);
+  binding.used = now;
 }
 
 enum class Passage : __u32 { leaves, refused, dropped };

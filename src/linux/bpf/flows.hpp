@@ -134,6 +134,40 @@ struct Hint {
   __u32 finished;
 };
 
+// What a border offers for a datagram flow that it has. Of several such borders, one whose peer has answered
+// keeps the flow, and then the oldest. So a flow goes back to its exit, unless it has settled elsewhere.
+struct Bid {
+  static constexpr __u32 kAgeShift = 7;
+  static constexpr __u32 kAnsweredShift = 23;
+  static constexpr __u32 kIdleStep = 2 * kBeatsPerSecond;
+  static constexpr __u32 kExactAges = 1 << 15;  // nine minutes, after which steps of 4 s will do
+
+  // Never 0.
+  __attribute__((always_inline)) static Bid of(bool answered, __u32 age, __u32 idle) {
+    const __u64 steps = lesser(age, kExactAges) + lesser(beyond(age, kExactAges) >> 8, kExactAges - 3) + 1;
+    return {static_cast<__u32>(__u64{answered} << kAnsweredShift | steps << kAgeShift |
+                               lesser(idle / kIdleStep, (1 << kAgeShift) - 1))};
+  }
+
+  __attribute__((always_inline)) __u32 age() const { return word % (1 << kAnsweredShift) >> kAgeShift; }
+  __attribute__((always_inline)) __u32 idle() const { return word % (1 << kAgeShift) * kIdleStep; }
+
+  // It was in use for longer than a flow is owed its exit, and the other not at all meanwhile. How long the
+  // other has been idle says nothing by itself, since a flow may send only a keep-alive a minute.
+  __attribute__((always_inline)) bool supersedes(Bid other) const {
+    constexpr __u32 kOwed = 35 * kBeatsPerSecond + kIdleStep;
+    return lesser(age(), other.idle()) > idle() + kOwed;
+  }
+
+  __attribute__((always_inline)) bool beats(Bid other) const {
+    const bool alike = other.word != 0 && (word ^ other.word) >> kAnsweredShift == 0;
+    if (alike && (supersedes(other) || other.supersedes(*this))) return idle() < other.idle();
+    return word >> kAgeShift > other.word >> kAgeShift;
+  }
+
+  __u32 word;  // of 24 bits, or 0 for none
+};
+
 // What a border knows of a flow. A sweep keeps these in step with the kernel's connection tracking.
 struct Binding {
   struct Key {
@@ -149,21 +183,9 @@ struct Binding {
     unsure,        // by a SYN-ACK whose number is not known
   };
 
-  // An entry that has been idle for longer counts as no older than this.
-  static constexpr __u32 kPatience = 35 * kBeatsPerSecond;
-  static constexpr __u32 kAnswered = 1 << 23;
-
-  // Of several borders that have a datagram flow, the highest bid keeps it: one whose peer has answered, and
-  // then the oldest. So a flow goes back to its exit, unless it has been elsewhere for long.
-  __attribute__((always_inline)) __u32 bid(__u32 now) const {
-    const __u32 idle = now - used;
-    const __u32 age = idle > kPatience ? kPatience - lesser(idle / kBeatsPerSecond, kPatience) : now - born;
-    return answered * kAnswered + lesser(age, kAnswered - 2) + 1;
-  }
-
-  __attribute__((always_inline)) void on_used(__u32 now) {
-    if (static_cast<__s32>(now - used) > static_cast<__s32>(kPatience)) born = now - kPatience;
-    used = now;
+  // Another processor may have dated it a moment later.
+  __attribute__((always_inline)) Bid bid(__u32 now) const {
+    return Bid::of(answered != 0, now - born, static_cast<__s32>(now - used) > 0 ? now - used : 0);
   }
 
   // A SYN that is repeated by two borders opens two connections at the server, and the phone takes one. With
@@ -229,12 +251,12 @@ struct Receipt {
 };
 
 // By which the next daemon reads these programs' maps, since it cannot open them. It is on no wire, and takes
-// the place of a frame's MAC addresses. A Hint or a Binding follows the header.
+// the place of a frame's MAC addresses. A Hint, Binding or Plan follows the header.
 struct Question {
   static constexpr __u16 kEtherType = 0x88b6;
   static constexpr __u32 kSlotsAtOnce = 256;
   // The numbers change with the layout of what is asked for.
-  enum Kind : __u32 { hint = 0x600, binding, found };
+  enum Kind : __u32 { hint = 0x600, binding, plan, found };
 
   Kind kind;
   __u32 owner;

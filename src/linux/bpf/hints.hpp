@@ -127,6 +127,9 @@ INLINE int answer_next_daemon(__sk_buff* frame) {
     question.slot = next_hint(question.owner, question.slot);
     const Hint* hint = question.slot < Hint::kSlots ? hint_at(question.owner, question.slot) : nullptr;
     found = hint != nullptr && store(frame, ETH_HLEN, *hint);
+  } else if (question.kind == Question::plan) {
+    const Plan* plan = lookup<Plan>(&plans, &question.owner);
+    found = plan != nullptr && store(frame, ETH_HLEN, *plan);
   } else if (Binding::Key key; question.kind == Question::binding && load(frame, ETH_HLEN, key)) {
     const Binding* binding = lookup<Binding>(&bindings, &key);
     found = binding != nullptr && store(frame, ETH_HLEN, *binding);

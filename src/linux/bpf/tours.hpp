@@ -30,8 +30,8 @@ INLINE Claim claim_datagram(__u64 from, __u64 fingerprint, Claim claim) {
   if (binding != nullptr && is_anothers(*binding, origin))
     return {claim.exit != 0 ? claim.exit : own_exit(), claim.bid};
   if (binding != nullptr && binding->state == Binding::open) {
-    const __u32 bid = binding->bid(current_beat());
-    return bid > claim.bid ? Claim{own_exit(), bid} : claim;
+    const Bid bid = binding->bid(current_beat());
+    return bid.beats({claim.bid}) ? Claim{own_exit(), bid.word} : claim;
   }
   if (tables.steering.swept == 0) return {Claim::kCannotTell};
   if (claim.bid != 0) return claim;

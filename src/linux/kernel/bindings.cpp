@@ -18,7 +18,9 @@ constexpr int kRestPerWork = 30;
 constexpr Duration kMargin = 1s;
 // A router sends a datagram straight to its exit for 25 s after the last.
 constexpr Duration kLifeOfHint = 25s;
-constexpr Duration kLongAgo = 1h;
+// For a flow whose age nobody knows: older than one that has moved for this start, and younger than one that
+// has settled elsewhere.
+constexpr Duration kUnknownAge = 35s;
 constexpr uint16_t kDns = 53;
 
 auto order_of(const Binding::Key& key) { return std::pair(key.owner, key.fingerprint); }
@@ -84,7 +86,7 @@ void Bindings::add(const Binding::Key& key, const TrackedFlow& flow) {
       question.kind != bpf::Question::found) {
     if (flow.protocol == IPPROTO_UDP && flow.ports % 0x10000 == kDns) return;
     const Time now = maps_.now();
-    content.binding = {.born = beat_before(now, now - std::max(last_sweep_, now - kLongAgo)),
+    content.binding = {.born = beat_before(now, now - std::max(last_sweep_, now - kUnknownAge)),
                        .used = beat_before(now, 0s),
                        .state = state_at(flow.stage),
                        .answered = flow.answered};

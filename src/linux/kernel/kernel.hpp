@@ -1,7 +1,9 @@
 #pragma once
 
+#include "linux/io/log.hpp"
 #include "linux/kernel/forwarding.hpp"
 #include "linux/kernel/hub_socket.hpp"
+#include "linux/kernel/tracked_flows.hpp"
 
 namespace tidemesh::os {
 
@@ -33,9 +35,11 @@ struct Kernel {
         restart_file(restart_path, netlink, pool),
         next_hops(neighbours, programs),
         routes(netlink, next_hops, pool),
-        hub(programs, restart_file.found().has_value()),
+        hub(programs, border || restart_file.found()),
         exits(programs, hub),
-        forwarding({pool, netlink, programs, next_hops, routes, filters, restart_file, exits}) {}
+        forwarding({pool, netlink, programs, next_hops, routes, filters, restart_file, exits}) {
+    if (border && !restart_file.found()) inherit_flows();
+  }
 
   const Pool pool;
   const std::string undo_path;
@@ -49,6 +53,15 @@ struct Kernel {
   HubSocket hub;
   MapExits exits;
   KernelForwarding forwarding;
+
+ private:
+  // Only the last daemon's programs know the flows' ages, and with no restart file this one takes over at
+  // once.
+  void inherit_flows() try {
+    if (exits.last_borders({})) exits.bindings().sweep(std::bind_front(read_tracked_flows, pool));
+  } catch (const std::exception& error) {
+    log("cannot list the open connections: {}", error.what());
+  }
 };
 
 }  // namespace tidemesh::os

@@ -75,7 +75,7 @@ Buffer keep_alive(Bytes pseudo_header, const TcpEnds& ends) {
 
 void MapExits::set_outlook(const ExitOutlook& outlook) {
   if (std::atomic_ref(maps_.tables().in_charge) == 0)
-    publish(steering_.last_is_foreign, inherits_hints() ? 0 : 1);
+    publish(steering_.last_is_foreign, last_borders({}) ? 0 : 1);
   for (const int family : {0, 1})
     publish(steering_.in_reach[family], outlook.any_in_reach.at(family) ? 1 : 0);
   publish(steering_.marks_from, beat_before(outlook.lost_at, 0s));
@@ -197,10 +197,17 @@ void MapExits::prod(const Hint& hint) {
   hub_.send(frame.put(keep_alive(pseudo_header, ends)).bytes());
 }
 
-bool MapExits::inherits_hints() {
-  bpf::Question question{bpf::Question::hint};
-  bpf::Hint kept{};
-  return hub_.ask(question, std::as_writable_bytes(std::span(&kept, 1)));
+std::optional<std::vector<ExitId>> MapExits::last_borders(Ipv4 owner) {
+  bpf::Question question{bpf::Question::plan, owner.value};
+  bpf::Plan plan{};
+  if (!hub_.ask(question, std::as_writable_bytes(std::span(&plan, 1)))) return std::nullopt;
+  std::vector<ExitId> borders;
+  for (const bpf::Stops& stops : plan.of) {
+    for (const uint32_t stop : stops.borders) {
+      if (stop != 0 && stop < bpf::Stops::kIfUnknown) borders.push_back(stop % bpf::kExit);
+    }
+  }
+  return borders;
 }
 
 void MapExits::inherit_hints() {

@@ -18,7 +18,7 @@ class MapExits final : public ExitTables {
   void set_plan(Ipv4 owner, const std::optional<ExitPlan>& plan) override;
   void probe(ExitId border, std::optional<ExitId> home) override;
   std::vector<ExitId> take_answers_to_probes() override;
-  bool inherits_hints() override;
+  std::optional<std::vector<ExitId>> last_borders(Ipv4 owner) override;
   std::vector<Hint> hints() override;
   std::optional<Hint> hint(Ipv4 owner, Fingerprint flow) override;
   void keep(const Hint& hint) override;

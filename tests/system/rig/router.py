@@ -95,7 +95,11 @@ class Router(Node):
         assert self.daemon.stop() == 0, self.daemon.output()
 
     def kill(self) -> None:
-        self.daemon.stop(signal.SIGKILL)
+        """Like a service manager, it outwaits a child that was being spawned, which has the daemon's ports."""
+        if self.daemon.running():
+            self.daemon.stop(signal.SIGKILL)
+            sockets = Path(f"/proc/{self.pid}/net/udp6")
+            wait_for("Babel's port to be free", lambda: f":{6696:X} " not in sockets.read_text())
 
     @contextlib.contextmanager
     def paused(self) -> Iterator[None]:

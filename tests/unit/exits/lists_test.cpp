@@ -18,11 +18,11 @@ ExitList list_of(std::initializer_list<size_t> borders) {
   return list;
 }
 
-// A street of eight routers. The lamppost's nearest border is router 0, and routers 4 to 7 are borders too.
+// A street of nine routers. The lamppost's nearest border is router 0, and routers 4 to 8 are borders too.
 class Lists : public testing::Test, table::Table::Observer {
  protected:
   Lists() {
-    for (const size_t border : {0, 4, 5, 6, 7}) net_[border].standings.publish(Upstream::working, 100);
+    for (const size_t border : {0, 4, 5, 6, 7, 8}) net_[border].standings.publish(Upstream::working, 100);
     run(40s);
   }
 
@@ -53,7 +53,7 @@ class Lists : public testing::Test, table::Table::Observer {
                             exits::Idle{{asked - net_.context(kLamp).started, {kAddress}}});
   }
 
-  AdminNet net_ = town(8, 1);
+  AdminNet net_ = town(9, 1);
   table::Table table_{net_.context(kLamp), [](Anchor anchor) { return RouterId{anchor}; }, *this};
   exits::Exits exits_{net_.context(kLamp), table_, net_[kLamp].mesh, net_[kLamp].borders, Ipv4{}};
 };
@@ -92,19 +92,30 @@ TEST_F(Lists, ABorderIsStruckOutOnlyIfItWasIdleAfterItsLastNewFlow) {
   EXPECT_EQ(exits_.lists.publish(kAddress), list_of({0}));
 }
 
-TEST_F(Lists, AFullListGivesUpALostBorderForOneThatWorks) {
+TEST_F(Lists, AFullListGivesUpItsLatestLostBorderForOneThatWorks) {
   net_.cut(3, 4);
   run(5s);
-  arrive(list_of({4, 5, 6, 7}));
+  arrive(list_of({4, 5, 6, 7, 8}));
   run(1s);  // for the probes
-  EXPECT_EQ(exits_.lists.publish(kAddress), list_of({5, 6, 7, 0}));
+  EXPECT_EQ(exits_.lists.publish(kAddress), list_of({4, 5, 6, 7, 0}));
   EXPECT_EQ(stops().borders.front(), hardware_of(0));
 }
 
-TEST_F(Lists, ABorderThatHasFlowsIsTouredThoughTheListIsFull) {
+TEST_F(Lists, AFullListFirstGivesUpABorderThatIsOwedNoFlows) {
+  net_.cut(7, 8);
+  run(40s);
+  net_.cut(3, 4);
+  run(5s);
+  arrive(list_of({4, 8, 5, 6, 7}));
+  run(1s);  // for the probes
+  EXPECT_EQ(exits_.lists.publish(kAddress), list_of({4, 5, 6, 7, 0}));
+}
+
+TEST_F(Lists, AFifthBorderThatHasFlowsIsTouredAndFollowsThePhone) {
   arrive(list_of({0, 4, 5, 6}));
   exits_.lists.on_message(net_.context(7).id, exits::Unlisted{{kAddress}});
   EXPECT_THAT(stops().borders, testing::Contains(hardware_of(7)));
+  EXPECT_EQ(table_.location(kAddress).exits, list_of({0, 4, 5, 6, 7}));
 }
 
 TEST_F(Lists, ANameStandsForEveryBorderThatHasIt) {
