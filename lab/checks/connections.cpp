@@ -114,7 +114,7 @@ class Life {
     const Duration heard = event.t - event.silence - timeline_.reach_limit(event.t - event.silence);
     // A router that was apart from the exit may not have heard of the merge when the phone comes.
     const auto usable = [&](Duration t) {
-      return works(t) && timeline_.together(exit(), place(event.t), t, t) &&
+      return works(t) && timeline_.together(exit(), place(event.t), t - kLook, t) &&
              !timeline_.silent_between(exit(), place(t), t);
     };
     while (worked >= heard && usable(worked)) worked -= kLook;

@@ -84,7 +84,8 @@ void Lists::on_arrived(Ipv4 address, Mac phone, bool newcomer) {
     if (!borders_of(listed).empty() || now < context_.started + kLongestSplit) guest.list.push_back(listed);
   }
   // A blackout loses locations, but not leases. The phone's connections have hung since it began.
-  if (!newcomer && !last.known() && table_.standing(phone, address).own) guest.arrived = Time::min();
+  const std::optional<table::Claim> lease = table_.standing(phone, address).own;
+  if (!last.known() && lease && lease->recalled()) guest.arrived = Time::min();
   // Locations do not outlast a restart of every router in reach, and 0.5.1 has no lists at all.
   if (const auto served = served_before_.extract(address)) {
     for (const ExitId exit : served.mapped().value_or(std::vector<ExitId>{})) add(guest, exit, true);

@@ -32,10 +32,10 @@ bool Outlook::live(ExitId exit, bool v4) {
   return true;
 }
 
-bool Outlook::welcomes(ExitId exit, bool v4) const {
+Outlook::Fitness Outlook::fitness(ExitId exit, bool v4) const {
   const auto found = known_.find(exit);
-  return found != known_.end() && borders_.serves(exit, v4) &&
-         found->second.fitness.at(v4 ? 1 : 0) == Fitness::new_flows;
+  return found != known_.end() && borders_.serves(exit, v4) ? found->second.fitness.at(v4 ? 1 : 0)
+                                                            : Fitness::none;
 }
 
 Time Outlook::whole_since(bool v4) const {

@@ -13,8 +13,10 @@ class Outlook {
   // Packets may be sent to it. One whose daemon is restarting or paused still is, while its kernel answers
   // probes. To ask about such a border begins those.
   bool live(ExitId exit, bool v4);
+  // Its daemon says that it is fit for the flows that it has.
+  bool keeps_flows(ExitId exit, bool v4) const { return fitness(exit, v4) != Fitness::none; }
   // It is fit for new flows: only distance makes another the best.
-  bool welcomes(ExitId exit, bool v4) const;
+  bool welcomes(ExitId exit, bool v4) const { return fitness(exit, v4) == Fitness::new_flows; }
   bool alone() const { return !several_; }
   // A connection of that family would be reset if it left by another border.
   bool translated(bool v4) const { return v4 && translated_; }
@@ -47,6 +49,7 @@ class Outlook {
     Timer probing;
   };
 
+  Fitness fitness(ExitId exit, bool v4) const;
   Fitness fitness_of(const mesh::Borders::Entry& entry, bool v4, bool has_flows) const;
   void on_borders_changed();
   void probe(ExitId exit, Time due);

@@ -111,6 +111,9 @@ void Waits::review() {
 // since then, and any border that nobody here has heard of has been out of reach for as long.
 bool Waits::is_hopeless(const Hint& hint) const {
   if (!hint.refused || !hint.waited) return false;
+  // An exit that works would say that it has lost the flow.
+  if (hint.ends && hint.confirmed && hint.exit && outlook_.keeps_flows(*hint.exit, hint.flow.v4()))
+    return false;
   const Time refused_at = context_.now - *hint.refused;
   const Duration waited = *hint.waited - *hint.refused;
   const bool unclaimed = hint.ends && !hint.exit && waited >= kTimeToClaim &&

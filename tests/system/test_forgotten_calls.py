@@ -1,11 +1,11 @@
-"""A datagram flow is tracked anew as it leaves, so a border that has forgotten it loses nothing."""
+"""Calls at a border that has forgotten them, or their ages."""
 
 import socket
 import time
 
 from rig import Network
 from rig.border import SERVER
-from rig.providers import Call, Providers
+from rig.providers import Call, Providers, calling
 from test_forgotten_connections import FLUSH_TRACKING, NETLINK_NETFILTER
 
 
@@ -22,3 +22,24 @@ def test_a_quiet_call_loses_no_datagram_after_its_border_has_stopped_tracking_it
         call.near.send(b"again")
         call.far.settimeout(5)
         assert call.far.recv(9) == b"again"
+
+
+def test_a_call_goes_back_though_its_other_border_has_started_with_no_restart_file(net: Network) -> None:
+    """Only the kernel's programs then know that the call is younger there."""
+    district = Providers(net)
+    phone, lost = district.start(), district.borders[0]
+    with calling(district.server, SERVER, phone) as call:
+        with call.may_move():
+            net.cut_off(lost)
+            district.wait_for_exit_of_calls(phone, *district.borders[1:])
+            call.wait_to_move()
+            for border in district.borders[1:]:
+                border.kill()
+                border.run("rm /run/tidemesh/control.restart")
+                border.start()
+            for border in district.borders[1:]:
+                border.wait_ready()
+            call.wait_to_move()
+            district.mend_links()
+            call.wait_to_go_back("the merge")
+        call.wait_for_progress("the merge")

@@ -78,12 +78,9 @@ INLINE __u32 course_of_segment(const Packet& packet, Role role, const Stops& sto
   // With no border in sight, a default route leads through a stock Babel router.
   if ((stops.borders[0] | hint.exit) == 0 && has_default_route(packet)) return 0;
   // No other can have it. Its exit may yet pass it to a host of its own, or say that it has lost it.
-  // If the peer has nothing to say, only a receipt shows that the connection works.
   if (stops.borders[0] == 0 || (!listed && hint.confirmed && !may_adopt(hint.fingerprint))) {
-    const bool asks = hint.refused != 0 && stops.borders[0] != 0;
     refuse_here(hint, now);
     hint.toured_exit = true;
-    if (asks) return Wrapping::of(hint.exit, Purpose::last_stop, stops.revision).word;
     return hint.exit != 0 ? hint.exit : kNowhere;
   }
   if (listed && hint.confirmed && (hint.waiting_since | hint.refused) == 0)
