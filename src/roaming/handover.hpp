@@ -71,6 +71,11 @@ class Handover {
       return {move, toward, phone, seen, static_cast<uint8_t>(hops_left - 1)};
     }
   };
+  // About one location that routers are holding back.
+  struct Questions {
+    Time first;
+    Time last;
+  };
   struct Waiting {
     Notice notice;
     std::bitset<babel::kMaxNeighbours> askers;
@@ -99,6 +104,7 @@ class Handover {
   std::optional<mesh::NeighbourId> last_asker(Anchor new_router, Anchor old_router) const;
   void repeat(const Notice& notice, Duration interval);
   void tell_border(const Notice& notice);
+  bool held_too_long(const Outbid& by);
   bool affords_extra(mesh::NeighbourId neighbour);
   void send_ahead(const Notice& notice);
   void on_installed(const Notice& notice, Location before);
@@ -112,9 +118,10 @@ class Handover {
   const babel::Speaker& speaker_;
   const mesh::Borders& borders_;
   OnBeaten on_beaten_;
-  std::map<Move, Waiting> waiting_;                    // at most kMaxUnderWay
-  std::map<Ipv4, Unanswered> unanswered_;              // at most kMaxUnderWay
-  std::map<std::pair<Anchor, Anchor>, Asker> askers_;  // by new and old router; at most kMaxUnderWay
+  std::map<Move, Waiting> waiting_;                          // at most kMaxUnderWay
+  std::map<std::pair<Ipv4, table::Stamp>, Questions> held_;  // at most kMaxUnderWay
+  std::map<Ipv4, Unanswered> unanswered_;                    // at most kMaxUnderWay
+  std::map<std::pair<Anchor, Anchor>, Asker> askers_;        // by new and old router; at most kMaxUnderWay
   table::Run run_;
   TokenBucket complaints_{20, 20};
   // A crowd's notices would fill the few links to its border, and Followers serve a crowd better.
