@@ -111,6 +111,8 @@ BREAKS = [
           "  // Hints from an earlier visit", "if (BROKEN) guest = {.phone = phone};\nOLD"),
     Break("never_go_back", "connection_kept", "has not gone back", "connections-outlive-a-cut.sim",
           "exits/lists.cpp", "std::ranges::all_of(listed, was_listed)", "BROKEN || OLD"),
+    Break("ask_only_the_best_border", "connection_kept", "moved to", "new-flow-leaves-a-restarted-border.sim",
+          "exits/lists.cpp", "if (outlook_.live(exit, v4))\n", "if (BROKEN) continue;\nOLD"),
     Break("end_connections_early", "connection_kept", "was ended", "connections-outlive-a-cut.sim",
           "exits/waits.cpp", "constexpr Duration kPatience = 34s;",
           "const Duration kPatience = BROKEN ? 26s : 34s;"),

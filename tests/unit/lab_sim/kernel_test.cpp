@@ -6,6 +6,7 @@
 
 #include "linux/bpf/wrapped.hpp"
 #include "sim/table_watch.hpp"
+#include "tcp/segment.hpp"
 #include "unit/lab_world/bench.hpp"
 #include "world/datagram.hpp"
 #include "world/transmitter.hpp"
@@ -162,6 +163,37 @@ TEST_F(Kernels, TheLabReadsAProbeThroughEitherWrappingInEitherFamily) {
       EXPECT_EQ(out, plain);
     }
   }
+}
+
+TEST_F(Kernels, ARivalsConnectionIsToldApartAfterItsBorderRestarts) {
+  const Stops stops{.borders = {kBorder}, .opens = kBorder};
+  at(0).exits().set_plan(kAddress, ExitPlan{stops, stops});
+  at(0).anchor_router(kBorder, 1);
+  at(0).route_anchor(1, via(kBorder));
+  Kernel& border = rigs[kBorder].kernel;
+  const auto gets_out = [&](Mac phone, bool syn) {
+    at(0).deliver_host(kAddress, phone);
+    Packet header = from_phone();
+    header.from = phone;
+    const tcp::Segment segment{.source_port = 1, .destination_port = 2, .acknowledges = !syn, .syn = syn};
+    const Buffer wrapped = rigs[0].pass(Port::access, tcp_frame(header, tcp::encode(segment, 0)));
+    const Buffer out = rigs[kBorder].pass(Port::radio, wrapped);
+    return !out.empty() && destination_of(out) == kInternetMac;
+  };
+  border.sweep_bindings();
+  ASSERT_TRUE(gets_out(kPhone, true));
+  Packet answer{wire_mac(kBorder), kInternetMac, false, kInternetIpv4, kAddress};
+  rigs[kBorder].pass(
+      Port::wire, tcp_frame(answer, tcp::encode({.source_port = 2, .destination_port = 1, .syn = true}, 0)));
+  ASSERT_TRUE(gets_out(kPhone, false));
+
+  at(kBorder).preserve(kSelf, {RouterId{1}});
+  rigs[kBorder].start();
+  border.sweep_bindings();
+  at(kBorder).take_over();
+  border.sweep_bindings();
+  EXPECT_FALSE(gets_out(numbered_mac(3, 2), false));
+  EXPECT_TRUE(gets_out(kPhone, false));
 }
 
 TEST_F(Kernels, NoPhoneIsGivenAWrongChecksum) {
