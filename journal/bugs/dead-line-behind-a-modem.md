@@ -12,8 +12,8 @@ If all stay silent, the uplink is doubtful. It [does not count as lost](good-lin
 
 - The hosts and the doubt are kept in `control.tracked`.
 - When a SYN goes unanswered, or the hosts miss three checks, the border finds the servers of its TCP connections in the kernel's table, and sends them SYNs. Any answer ends the doubt.
-- If they are all silent, the line is lost, provided that they have all its open connections, or are 16 servers of four phones or more. At first any two would do, even of closed connections, so one service's failure reset others' (found by a tester of the fixes, a model). A UDP flow to one of those servers counts among them. With fewer phones and one to any other host, connections on a dead line still hang.
-- With no host to ask, unanswered SYNs cause a doubt only with a second witness: another phone that calls another host, or a gateway that has fallen silent. It lapses after 30 s, since a doubted border gets no SYNs by which to recover.
+- If they are all silent, the line is lost, provided that they have all its open connections, or are 16 servers of four phones or more. At first any two would do, even of closed connections, so one service's failure reset others' (found by a tester of the fixes, a model). The peers of UDP flows are pinged with them. Before, one call to any other host kept a dead line in use, and its connections hung. The price is that a call moves if its peer drops pings, is quiet for 5 s, and every server and far host has really gone.
+- With no host to ask, unanswered SYNs cause a doubt only with a second witness: another phone that calls another host, or a gateway that has fallen silent. A doubted border gets no SYNs by which to recover, so an outage of 3 s cost 30. It now repeats the last four itself, and forgets them when that gateway answers again, or after 30 s.
 
 **Not chosen.** Fixed public hosts: every district would depend on them.
 

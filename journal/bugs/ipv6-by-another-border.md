@@ -31,6 +31,7 @@ The tests are `test_answers_by_another_border_outlast_a_restart_of_the_exit` and
 
 **What is left.** IPv6 that comes by a tunnel beside the uplink is not copied. A copy of 1,280 bytes does not fit a link of 1,280, and its sender may not be asked for less. The programs would have to split IPv6, which was not tried.
 
-Untranslated IPv4 is not copied either (`test_untranslated_ipv4_may_come_back_by_another_border`). It would need a disguise of its own against 0.5.0, with checksums, and a list of the borders that have the pool. That was not tried.
+**Untranslated IPv4** is now copied too, among the borders with `nat = false`. It has no field to spare for a disguise, so its wrapping says "last stop", which a starting border keeps from 0.5.1's programs. A copy that is too long is split, if it may be.
+The firewall had let in any IPv4 from the hub that was from no opened network, which only the old fragmenting needed. It now drops that.
 
 **Tests.** `test_stray_answers.py`.

@@ -20,12 +20,11 @@ The border cannot tell a renewal beyond a split from a new holder, nor a roam fr
 | So spare the flows that had only just begun | It guessed by their age. |
 | With no daemon, let nothing in after the lease's end | A phone that had renewed unheard lost 1.3 s at a restart, and 9 s at a stop of 8 s. A conflict's winner still got the loser's data, since no lease had ended. |
 
-All five are gone. A new holder gets no answer until the sweep is over, so it has no open connection that the sweep could end.
+All five are gone. Until the sweep is over, a new holder is answered only in flows that name it, and the sweep spares those.
 
 **Not chosen.**
 
 - Going by locations: at a merge a loser's location may win for a moment, and the winner's connections would go.
-- The sender's tag in a border's bindings: packets carry it only in IPv4, and only where there are several borders.
 - Naming the phone in every answer: that takes 8 bytes of each, and each router's hub, to guard against a rare state.
 - Letting answers in only while the phone sends on that flow: an idle connection's push would wait for the next renewal.
 
@@ -33,11 +32,30 @@ All five are gone. A new holder gets no answer until the sweep is over, so it ha
 
 - While a border's daemon is stopped, its answers are 8 bytes longer, and pass the hub at each router.
 - The connections of a phone that has gone stay until they have been idle for two hours, where they went with its lease. An address with no live flow is cleared within seconds.
-- A phone that gets an address within those two hours loses the answers that come before the border has heard of it and swept. A SYN is then repeated after a second.
 - A border has 2 MB for a /14, in place of 1 MB.
 - Each batch of changes takes a walk of the whole table, and each lease and roam a read of eight bytes of the file.
 
-**Still open.** Such a phone, or a conflict's winner, gets no answers by a border whose daemon is stopped. Its packets would have to name it in both families, even with one border.
-By reading, an answer loses its tag if a router beyond the border must split it, or if it is IPv6 and a link has no room for it within 1,288 bytes.
+## A next holder waited for the daemon
 
-**Tests.** Those of next holders, of the winner and of the unheard renewal in `test_tracking.py`, and the expected failure in `test_open_tracking_bugs.py`.
+Every answer was named for the phone that the daemon had noted, so a next holder or a conflict's winner got none by a stopped border.
+Whose an answer is, is a fact about its flow. So a binding's sender now comes first, and the noted phone has only the flows that show no other.
+
+- **IPv6 had no room for the sender.** A wrapped packet's flow label has it. Some servers choose a machine by the label, and a flow is bare while its phone is at the border itself, so the border clears every label.
+- **One border gets bare packets.** A router that drops an answer for another holder wraps its own phone's packets from then on, by clearing one word of its plan. That costs the first answer.
+- **A socket's binding stands for all its peers,** and two holders may both use port 4500. The new sender's peers go into a Bloom filter of 32 bits, which lets the last holder's peer through about once in 1,400 times if there is one new peer, and more often with many.
+- **Questions have no binding,** so those of any other than the noted phone get one. ICMP errors go by their quote, and later fragments by their first.
+
+| Not chosen | Why |
+|---|---|
+| Wrapping every packet with one border | It costs every district for a rare state, and a stock Babel router's exit would pass the option to the internet. |
+| A receipt from the router, that the address has a new holder | It must find the border, and the flow that drew it is still of unknown owner. |
+| Delivering an answer if the router has a hint for it | Datagrams have none with one border, and the daemon's sweep would still end the new holder's connections. |
+| A map of its own for such flows | The next daemon would have to copy it, as it does the bindings. |
+
+**Two holes went with it.** A router beyond the border unwrapped an answer before it split it, so the fragments had no name. It now stays wrapped as far as its phone's router.
+And IPv6 of 1,280 bytes went bare on a link with no room for the wrapping. The name is now folded into its header. Wrapping the packet again before the split took 22,000 steps of Linux 6.1's verifier.
+
+**What is left.** A sender's tag has 12 bits, so one next holder in 4,096 passes for the last. It then waits for the daemon, whose sweep spares nothing.
+At the switch from 0.5.1, one wrapped IPv6 flow in 256 has a label that looks like a tag. It is named wrongly until its phone sends by a new router, which matters only while its border is unsure.
+
+**Tests.** `test_next_holder.py`, and those of next holders, of the winner and of the unheard renewal in `test_tracking.py`.

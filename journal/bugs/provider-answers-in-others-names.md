@@ -18,7 +18,10 @@ Both cases then loaded 90 of 90 pages.
 **Not chosen.** A share for each phone: a ring of eight calls cannot match answers to them on a busy border, and a far host's answer excuses a scan anyway.
 Doubting whenever the hosts of `uplink_check` are silent: they are now asked as soon as most connections fail, and while most work the line is good.
 
-**What is left.** A provider that closes the line but lets a far host answer pings, such as its own public resolver, stays `working`, as does one where most new connections are to port 80. `uplink_check` cures the first, which `test_a_closed_provider_is_doubted_though_it_lets_pings_through` shows.
+**Pings that still got through** ended all doubt, as from a provider's own public resolver. An echo now ends only a doubt that silence caused. While SYNs fail, the servers are asked too, and if several accept none the line is doubted, though never lost.
+The first test of this cut the line before any page had loaded. With no server to ask, that is one phone calling dead hosts, so the test now loads pages for a second.
+
+**What is left.** A provider that closes the line stays `working` if most new connections are to port 80.
 A line that dies before any host has answered a check is doubted, but its connections wait for their own timeouts.
 
 **Tests.** `test_a_provider_that_answers_in_others_names_is_doubted`, `test_servers_that_drop_pings_and_bare_syns_prove_a_good_line`, `FarHostsTest`.

@@ -12,6 +12,6 @@
 So the walk that a border makes every 40 s also drops unassured flows to port 53 that have been quiet for 10 s, which keeps their mean life at 30 s.
 An nftables `ct timeout` would need no walk, but it needs a kernel option that we could not count on.
 
-**Not chosen.** Always translating first would override the operator's own `snat`. Telling whether an `snat` can match a phone needs each rule's masks, and a wrong guess would override it silently. So beside any `snat` the old order stays, as `test_a_connection_outlasts_a_blink_beside_a_masquerade_and_an_unrelated_snat` shows.
+**Not chosen.** Always translating first would override the operator's own `snat`. At first any `snat` made our chain yield. Now one is passed over if its source prefix or `oifname`, or those of every jump to its chain, rule out phones for certain. A set or a negation rules out nothing, since a wrong guess would override the operator silently.
 
 **Tests.** `test_a_connection_outlasts_the_loss_and_return_of_the_uplinks_address`, `test_a_private_address_replaces_a_public_one_only_if_far_hosts_answer`, `test_a_quiet_udp_flow_outlasts_linuxs_half_minute_and_a_question_does_not`.

@@ -15,6 +15,7 @@ constexpr uint32_t kLongestDoubt = 2000;
 constexpr uint32_t kLongestTrip = 3;
 // Unanswered calls are weaker evidence, and a doubted border gets no more of them.
 constexpr uint32_t kLifeOfCalls = 200;
+constexpr uint32_t kBetweenSyns = 16;  // of a connection that has just failed
 constexpr uint32_t kDeath = 32;
 constexpr double kFading = 15.0 / 16;  // in each round
 
@@ -24,8 +25,14 @@ constexpr bool may_be_intercepted(uint16_t port) { return port == 53 || port == 
 }  // namespace
 
 void FarHosts::note_calls(const Round& round) {
+  const bool gateway_is_back = std::exchange(gateway_failed_, round.gateway_fails) && !round.gateway_fails;
   if (!round.calls.empty() && !calls_) calls_ = {round.calls.front()};
   if (!calls_) return;
+  for (const Call& call : round.calls) {
+    std::erase_if(calls_->last, [&](const Call& each) { return each.server == call.server; });
+    if (calls_->last.size() == kMost) calls_->last.erase(calls_->last.begin());
+    if (call.port != 0) calls_->last.push_back(call);
+  }
   ++calls_->age;
   calls_->age_of_last = round.calls.empty() ? calls_->age_of_last + 1 : 0;
   const bool another = std::ranges::any_of(round.calls, [first = calls_->first](const Call& call) {
@@ -36,13 +43,13 @@ void FarHosts::note_calls(const Round& round) {
   } else if (another || round.gateway_fails) {
     calls_->age_of_witness = 0;
   }
-  if (calls_->age_of_last < kLifeOfCalls) return;
+  if (calls_->age_of_last < kLifeOfCalls && !gateway_is_back) return;
   calls_.reset();
   if (!dead() && !knows_hosts()) end_doubt();
 }
 
 void FarHosts::end_doubt() {
-  unanswered_ = servers_unanswered_ = 0;
+  asked_ = unanswered_ = servers_unanswered_ = 0;
   knock_answered_ = false;
   servers_.reset();
 }
@@ -58,17 +65,27 @@ std::vector<FarHosts::Ping> FarHosts::on_round(const Round& round) {
   const bool got_through = most_get_through(round);
   if (got_through) calls_.reset();
   const bool works = got_through || (round.heard && !calls_wait());
-  if (works || unanswered_ == kLongestDoubt) end_doubt();
-  if (works || rest_ != 0 || (unanswered_ == 0 && !round.sent && !calls_wait())) return {};
+  if (works || asked_ == kLongestDoubt) end_doubt();
+  if (works || (unanswered_ + servers_unanswered_ == 0 && !round.sent && !calls_wait())) return {};
+  std::vector<Ping> pings = knock_again();
   // One silent server weighs less than a stream.
   const bool has_servers = servers_ && servers_->ports.size() > (round.heard ? 1U : 0U);
-  if (!has_servers && !knows_hosts()) return {};
+  if (!has_servers && !knows_hosts()) return pings;
+  ++asked_;
   const auto is_due = [](uint32_t rounds) { return rounds <= kMisses || rounds % kBetweenLaterPings == 0; };
-  std::vector<Ping> pings;
   if (has_servers && is_due(++servers_unanswered_)) {
     for (const auto& [address, port] : servers_.value().ports) pings.push_back({address, kMost, port});
+    for (const Prefix& peer : servers_.value().peers) pings.push_back({peer, kMost});
   }
-  if (is_due(++unanswered_)) std::ranges::copy(ask_known(), std::back_inserter(pings));
+  if (rest_ == 0 && is_due(++unanswered_)) std::ranges::copy(ask_known(), std::back_inserter(pings));
+  return pings;
+}
+
+// Phones call a doubted border no more, so it repeats the calls for which it is doubted.
+std::vector<FarHosts::Ping> FarHosts::knock_again() const {
+  std::vector<Ping> pings;
+  if (!calls_ || !calls_fail() || calls_->age % kBetweenLaterPings != 0) return pings;
+  for (const Call& call : calls_->last) pings.push_back({call.server, kMost, call.port});
   return pings;
 }
 
@@ -107,7 +124,9 @@ std::optional<FarHosts::Ping> FarHosts::try_out(const Prefix& candidate) {
 
 bool FarHosts::calls_wait() const { return calls_ && calls_->age > kLongestTrip; }
 
-bool FarHosts::suspects() const { return knows_hosts() ? unanswered_ >= kLongestTrip : calls_wait(); }
+bool FarHosts::calls_fail() const { return calls_ && calls_->age_of_witness > kMisses + kLongestTrip; }
+
+bool FarHosts::suspects() const { return unanswered_ >= kLongestTrip || calls_wait(); }
 
 bool FarHosts::wants_servers() const { return suspects() && !servers_ && until_servers_ == 0; }
 
@@ -116,9 +135,20 @@ void FarHosts::on_servers(Servers servers) {
   if (suspects()) servers_ = std::move(servers);
 }
 
+// A provider that has closed the line may let pings through. That shows while SYNs fail, if there are several
+// servers to ask.
+bool FarHosts::only_an_accepted_syn_will_do() const {
+  const auto is_sure = [](const auto& server) { return !may_be_intercepted(server.second); };
+  return (servers_unanswered_ > kMisses || (calls_ && calls_->age_of_last < kBetweenSyns)) &&
+         (!servers_ || std::ranges::count_if(servers_->ports, is_sure) > 1);
+}
+
 void FarHosts::on_echo(size_t place) {
   if (place < kMost) hosts_[place] = {hosts_[place].address, true};
-  on_proof();
+  if (unanswered_ > kMisses || calls_fail() || !only_an_accepted_syn_will_do()) return on_proof();
+  if (calls_) calls_->age_of_witness.reset();
+  unanswered_ = 0;
+  rest_ = kRestAfterEcho;
 }
 
 // A modem with no line may refuse in a server's name. That proves nothing, but it is no silence either.
@@ -142,11 +172,11 @@ void FarHosts::on_proof() {
 }
 
 bool FarHosts::unreachable() const {
-  return unanswered_ > kMisses || (calls_ && calls_->age_of_witness > kMisses + kLongestTrip);
+  return std::max(unanswered_, servers_unanswered_) > kMisses || calls_fail();
 }
 
 bool FarHosts::dead() const {
-  return servers_ && servers_->conclusive && servers_unanswered_ > kDeath &&
+  return servers_ && servers_->conclusive && std::min(unanswered_, servers_unanswered_) > kDeath &&
          (knows_hosts() || knock_answered_);
 }
 

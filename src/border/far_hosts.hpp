@@ -16,7 +16,8 @@ class FarHosts {
 
   struct Call {
     uint32_t phone;
-    uint32_t server;
+    Prefix server;
+    uint16_t port = 0;  // 0 if it may not be asked
   };
   struct Round {
     bool sent = false;           // by phones
@@ -66,6 +67,7 @@ class FarHosts {
   // The SYNs since most got through, or a check was answered. Ages are in rounds.
   struct Calls {
     Call first;
+    std::vector<Call> last;  // kMost at most
     uint32_t age = 0;
     uint32_t age_of_last = 0;
     std::optional<uint32_t>
@@ -73,6 +75,9 @@ class FarHosts {
   };
 
   void note_calls(const Round& round);
+  std::vector<Ping> knock_again() const;
+  bool calls_fail() const;
+  bool only_an_accepted_syn_will_do() const;
   bool most_get_through(const Round& round);
   std::optional<size_t> place_for(const Prefix& address) const;
   bool knows_hosts() const;
@@ -85,8 +90,10 @@ class FarHosts {
   std::optional<Calls> calls_;
   double balance_ = 0;              // accepted SYNs less the others, where older ones weigh less
   std::optional<Servers> servers_;  // once they have been looked up in this doubt
-  uint32_t unanswered_ = 0;         // rounds in which all have been asked
+  uint32_t asked_ = 0;              // rounds of this doubt
+  uint32_t unanswered_ = 0;         // those in which all have been asked, since an echo
   uint32_t servers_unanswered_ = 0;
+  bool gateway_failed_ = false;
   bool knock_answered_ = false;  // in this doubt
   uint32_t until_candidate_ = 0;
   uint32_t until_servers_ = 0;

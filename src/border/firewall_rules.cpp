@@ -45,6 +45,7 @@ class Chains {
   void arriving();
   void clamp();
   void forward();
+  void from_translator();
   void from_district();
   void to_district();
   void input();
@@ -93,6 +94,7 @@ Chains::Chains(const Settings& settings, const std::string& uplink, const Border
   chain("clamp", &Chains::clamp);
   chain("from_district", &Chains::from_district);
   chain("to_district", &Chains::to_district);
+  chain("from_translator", &Chains::from_translator);
   chain("forward", &Chains::forward);
   chain("input_from_district", &Chains::input_from_district);
   chain("input", &Chains::input);
@@ -151,6 +153,11 @@ void Chains::arriving() {
     rule("ip saddr {0} iifname {hub} ip saddr set {1}", to_string(phone),
          to_string(stand_in_for(phone.ipv4())));
   rule(kOnlyIcmpGoesOn);
+  // Linux drops a packet from one of its own addresses, which a carrier's router may have too (RFC 7600).
+  rule(
+      "iifname {uplink} icmp type {{ destination-unreachable, time-exceeded }} fib saddr type local ip saddr "
+      "set "
+      "192.0.0.8");
   for (size_t i = 0; i < kFarAway; ++i) {
     const uint64_t tag = next_hop_tag(i);
     rule("icmp type echo-reply @th,64,64 {0:#x} ip saddr set {1}", tag, to_string(far_away(true)[i].ipv4()));
@@ -188,7 +195,16 @@ void Chains::forward() {
   rule("iifname != {uplink} accept");
   accept_wanted_inbound();
   rule("ct status dnat accept");
+  for_each_family(surroundings_.translator, "{0} saddr {1} jump from_translator");
   rule("counter drop comment \"unasked, for another network\"");
+}
+
+// What leaves by 464XLAT comes back as IPv6 for the internet.
+void Chains::from_translator() {
+  if (surroundings_.translator.empty()) return;
+  for_each_family(private_ranges(), "{0} daddr {1} return");
+  for_each_family(surroundings_.nearby, "{0} daddr {1} return");
+  rule("accept");
 }
 
 constexpr const char* kClampSegments = "tcp flags & (syn | rst) == syn jump clamp";
@@ -230,16 +246,10 @@ void Chains::to_district() {
   rule(kClampSegments);
   accept_wanted_inbound();
   for_each_family(management_, "{0} daddr {1} iifname != {uplink} accept");
-  // A packet that must be fragmented only passes through. So does one from a host that phones may reach,
-  // if its interface does not forward.
+  // The hub also brings other borders' strays, and what comes by an interface that does not forward.
   rule("iifname != {hub} counter drop comment \"unasked, for the district\"");
   for_each_family(district_, "{0} saddr {1} accept");
-  if (settings_.pool.ipv6)  // see linux/bpf/strays.hpp
-    rule("ip6 daddr {0} counter drop comment \"unasked, by another border\"",
-         to_string(*settings_.pool.ipv6));
-  std::vector<Prefix> reachable = opened_by(settings_, policy_.open_prefixes);
-  std::ranges::copy(resolvers_of(settings_), std::back_inserter(reachable));
-  for_each_family(reachable, "{0} saddr {1} counter drop comment \"unasked, for the district\"");
+  rule("counter drop comment \"unasked, by another border or from a network of this one\"");
 }
 
 void Chains::accept_for_resolvers() {

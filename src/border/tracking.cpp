@@ -28,6 +28,12 @@ void write_at(const Fd& file, off_t place, const T& value) {
   if (pwrite(file.get(), &value, sizeof value, place) < 0) log("cannot note whose connections are tracked");
 }
 
+uint32_t sender_of(const Holder& holder) {
+  return holder.phone != Mac{} ? bpf::sender_tag(static_cast<uint16_t>(holder.phone.number())) : 0;
+}
+
+uint32_t tags_of(const Holder& holder) { return sender_of(holder) << 16 | holder.tag; }
+
 }  // namespace
 
 Tracking::Tracking(EventLoop& loop, Kernel& kernel, const std::string& path)
@@ -76,7 +82,7 @@ off_t Tracking::place_of(Ipv4 address) const {
 
 void Tracking::set_holder(Ipv4 address, Holder holder) {
   write_at(file_, place_of(address), holder);
-  publish(programs_.holdings()[pool_.index(address)].tag, holder.tag);
+  publish(programs_.holdings()[pool_.index(address)].tags, tags_of(holder));
 }
 
 // Their leases may have run out while no daemon ran.
@@ -87,7 +93,7 @@ void Tracking::recall_holders() {
     if (pread(file_.get(), &page, sizeof page, place_of(pool_.at(first))) <= 0) return;
     for (uint32_t i = 0; i < page.size() && first + i < pool_.size(); ++i) {
       if (page[i].tag == 0) continue;
-      publish(programs_.holdings()[first + i].tag, page[i].tag);
+      publish(programs_.holdings()[first + i].tags, tags_of(page[i]));
       in_doubt_.try_emplace(pool_.at(first + i));
     }
   }
@@ -179,7 +185,7 @@ void Tracking::find_lapses(Time now) {
 }
 
 // A lease that runs out ends nothing, since it may have been renewed beyond a split. Until another holder's
-// sweep is over, answers are for the last, so the new one opens no connection that would be swept.
+// sweep is over, it is answered only in flows that name it, which the sweep spares by its MAC address.
 void Tracking::review(Time now, const Router& router, Ipv4 address, bool seen) {
   const std::vector<LeaseView> leases = router.leases(address, 1);
   const auto held = std::ranges::find(leases, true, &LeaseView::holder);
@@ -187,7 +193,7 @@ void Tracking::review(Time now, const Router& router, Ipv4 address, bool seen) {
   if (const auto holder = leased || seen ? router.holder(address) : std::nullopt) {
     const auto last = read_at<Holder>(file_, place_of(address));
     if (changing_hands_.contains(address) || last.differs_from(*holder)) {
-      changing_hands_[address] = *holder;
+      if (holder->phone != Mac{}) changing_hands_.try_emplace(address, *holder);
     } else if (last.phone == Mac{}) {
       set_holder(address, *holder);
     }
@@ -205,7 +211,10 @@ void Tracking::review(Time now, const Router& router, Ipv4 address, bool seen) {
 void Tracking::sweep(Time now) {
   const auto unwanted = std::make_shared<Unwanted>(Unwanted{lost_addresses_});
   if (nearly_full_ && now >= next_culling_) unwanted->share = share_;
-  for (const auto& [address, holder] : changing_hands_) unwanted->phones.insert(address);
+  for (const auto& [address, holder] : changing_hands_) {
+    const bool alike = sender_of(holder) == programs_.holdings()[pool_.index(address)].sender();
+    unwanted->phones[address] = alike ? std::nullopt : std::optional(sender_of(holder));
+  }
   const bool pressing = unwanted->share || !lost_addresses_.empty() || !changing_hands_.empty();
   const bool routine = !unleased_.empty() && now >= next_routine_ && bindings_.swept();
   if (!pressing && !routine) return;
@@ -241,7 +250,7 @@ void Tracking::on_swept(const Unwanted& swept) {
   for (const Ipv4 address : swept.idle_phones) {
     if (!bindings_.idle(address) && unleased_.erase(address) != 0) set_holder(address, {});
   }
-  for (const Ipv4 address : swept.phones) {
+  for (const auto& [address, sender] : swept.phones) {
     set_holder(address, changing_hands_.extract(address).mapped());
     in_doubt_.try_emplace(address);
   }

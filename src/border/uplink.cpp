@@ -10,6 +10,12 @@ constexpr uint16_t kOldestEcho = 4;
 constexpr uint32_t kLongQuiet = 32;
 constexpr uint16_t kFirstFarHost = 0x8000;  // as the subject of an echo
 
+Prefix host_of(const bpf::Address& address) {
+  const auto bytes = std::bit_cast<std::array<uint8_t, 16>>(address);
+  return address.words[0] == 0 ? Prefix::of(Ipv4{Reader(Bytes(bytes).last(4)).u32()}, 32)
+                               : Prefix::of(Ipv6{bytes}, 128);
+}
+
 bool is_far(const Prefix& host, const RouteOut& route, const std::set<Prefix>& nearby) {
   return !is_private(host) && std::ranges::count(route.exits, std::optional(host), &Exit::gateway) == 0 &&
          std::ranges::none_of(nearby, [&](const Prefix& each) { return each.contains(host); });
@@ -39,7 +45,7 @@ void Uplink::configure(const Settings& settings, BorderPolicy policy, UplinkChec
   settings_ = settings;
   tracking_.configure(settings);
   policy_ = std::move(policy);
-  list_ipv6_borders();
+  list_peers();
   check_ = std::move(check);
   for (Family& family : families_) {
     const bool named = std::ranges::count(check_.targets, family.source.v4, &Prefix::v4) != 0;
@@ -73,30 +79,36 @@ void Uplink::follow(const Interfaces& interfaces) {
 }
 
 void Uplink::follow(const mesh::Borders& borders) {
-  std::vector others = borders.all();
-  // One whose IPv6 has worked may still have flows, since it may only be restarting.
-  std::set<ExitId> proved;
-  for (const auto& each : others) {
-    if (each.upstream.v6 == Upstream::working || proved_in_ipv6_.contains(each.exit))
-      proved.insert(each.exit);
+  for (Family& family : families_) {
+    const bool v4 = family.source.v4;
+    std::vector others = borders.all();
+    // One that has worked may still have flows, since it may only be restarting.
+    std::set<ExitId> proved;
+    for (const auto& each : others) {
+      if (each.upstream.of(v4) == Upstream::working || family.proved_borders.contains(each.exit))
+        proved.insert(each.exit);
+    }
+    family.proved_borders = std::move(proved);
+    std::erase_if(others, [&](const auto& each) {
+      return each.anchor == kSelf || (v4 && each.translates) ||
+             (each.upstream.of(v4) == Upstream::down && !family.proved_borders.contains(each.exit));
+    });
+    std::ranges::stable_sort(others, std::greater(),
+                             [&](const auto& each) { return std::pair(each.lost, each.rank(v4)); });
+    family.peers.clear();
+    for (const auto& each : others) family.peers.push_back(each.exit);
   }
-  proved_in_ipv6_ = std::move(proved);
-  std::erase_if(others, [&](const auto& each) {
-    return each.anchor == kSelf ||
-           (each.upstream.v6 == Upstream::down && !proved_in_ipv6_.contains(each.exit));
-  });
-  std::ranges::stable_sort(others, std::greater(),
-                           [](const auto& each) { return std::pair(each.lost, each.rank(false)); });
-  ipv6_borders_.clear();
-  for (const auto& each : others) ipv6_borders_.push_back(each.exit);
-  list_ipv6_borders();
+  list_peers();
 }
 
-void Uplink::list_ipv6_borders() {
+void Uplink::list_peers() {
   const bool lets_all_in = std::ranges::count(policy_.inbound_from, name_) != 0;
-  for (size_t i = 0; i < bpf::kIpv6Borders; ++i)
-    publish(programs_.tables().ipv6_borders[i],
-            !lets_all_in && i < ipv6_borders_.size() ? bpf::kExit | ipv6_borders_[i] : 0);
+  for (const Family& family : families_) {
+    const bool v4 = family.source.v4;
+    const size_t count = lets_all_in || (v4 && policy_.nat) ? 0 : family.peers.size();
+    for (size_t i = 0; i < bpf::kPeerBorders; ++i)
+      publish(programs_.tables().peer_borders[v4 ? 1 : 0][i], i < count ? bpf::kExit | family.peers[i] : 0);
+  }
 }
 
 std::set<Prefix> Uplink::networks() const {
@@ -217,7 +229,7 @@ void Uplink::check_beyond_gateway(Family& family, const RouteOut& route) {
                         .gateway_fails = family.subjects.front().verdict.misses_echoes()};
   for (uint32_t back = std::min(round.syns, bpf::Calls::kKept); back > 0; --back) {
     const auto& call = family.calls.last[(family.calls.count - back) % bpf::Calls::kKept];
-    round.calls.push_back({call.phone, call.server});
+    round.calls.push_back({call.phone, host_of(call.server), static_cast<uint16_t>(named ? 0 : call.port)});
   }
   std::vector pings = far_hosts.on_round(round);
   if (v4 && pings.empty() && tracking_.awaits_address() && !successors_.empty())
@@ -250,10 +262,7 @@ std::optional<Prefix> Uplink::lately_called(const Family& family, const RouteOut
   const bool named = !hosts.empty();
   for (const bpf::RecentExit& recent : programs_.tables().recent_exits) {
     if (named || recent.period == 0) continue;
-    const auto bytes = std::bit_cast<std::array<uint8_t, 16>>(recent.destination);
-    const Prefix host = recent.destination.words[0] == 0
-                            ? Prefix::of(Ipv4{Reader(Bytes(bytes).last(4)).u32()}, 32)
-                            : Prefix::of(Ipv6{bytes}, 128);
+    const Prefix host = host_of(recent.destination);
     if (is_far(host, route, surroundings_.nearby) && !of_other_family(host)) hosts.push_back(host);
   }
   if (hosts.empty()) return std::nullopt;

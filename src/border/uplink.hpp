@@ -66,6 +66,8 @@ class Uplink {
     Time due;
     Time proved;
     Time far_host_answered;
+    std::vector<ExitId> peers;        // the other borders that do not translate it, best first
+    std::set<ExitId> proved_borders;  // of those that are listed
   };
 
   RouteOut find_route(Family& family);
@@ -81,7 +83,7 @@ class Uplink {
   bool is_replaced(Ipv4 former) const;
   void tell();
   void update_firewall();
-  void list_ipv6_borders();
+  void list_peers();
 
   Netlink netlink_;  // its own, so that a lookup waits for no change
   const std::string name_;
@@ -97,9 +99,7 @@ class Uplink {
   int link_ = 0;                  // 0 while it is down or gone
   std::vector<Family> families_;  // IPv4 first
   Time readdressed_;
-  std::set<Prefix> successors_;       // the uplink's addresses that were new then
-  std::vector<ExitId> ipv6_borders_;  // the others, best first
-  std::set<ExitId> proved_in_ipv6_;   // of the borders that are listed
+  std::set<Prefix> successors_;  // the uplink's addresses that were new then
   Upstreams told_;
   bool has_told_ = false;
   Worker worker_;

@@ -9,7 +9,6 @@ import pytest
 
 from rig import Network, Node, Phone, holds_for, wait_for
 from rig.border import SECOND_GATEWAY as MODEM, SERVER, wait_for_state
-from rig.open_bug import open_bug, the_bug
 from rig.providers import Call, Providers, connect, family_of
 from rig.waiting import repeating
 from test_beside_other_settings import ip
@@ -156,31 +155,30 @@ def test_a_good_line_is_not_lost_with_the_servers_of_closed_connections(net: Net
         holds_for("the line stays in use", lambda: "suppress_prefixlength" not in border.run("ip rule"), 12)
 
 
-def lose_line_under_a_call(net: Network, peer: str, at_last: contextlib.AbstractContextManager[None]) -> None:
+@pytest.mark.parametrize("peer, lives", [(WEB, False), ("203.0.113.82", False), ("203.0.113.82", True)],
+                         ids=["with-a-server", "with-another-host", "whose-peer-lives"])
+def test_a_dead_line_is_lost_though_its_only_phone_has_a_call(net: Network, peer: str, lives: bool) -> None:
     server, border, lamp = district(net)
-    hosts = [WEB, "203.0.113.81"]
+    hosts = {WEB, "203.0.113.81"}
     ip(server, *[f"address add {each} dev lo" for each in {*hosts, peer}])
     phone = online_phone(net, border, lamp)
     wait_until_it_is_a_far_host(server, phone, WEB)
+
+    def is_lost() -> bool:
+        return "suppress_prefixlength" in border.run("ip rule")
+
     with contextlib.ExitStack() as stack:
         for end in [end for host in hosts for end in connect(server, host, phone)]:
             stack.enter_context(end)
         call = stack.enter_context(contextlib.closing(Call(server, peer, phone)))
         call.far.send(b"hello")
-        ip(server, *[f"address delete {each}/32 dev lo" for each in {*hosts, peer}])
+        ip(server, *[f"address delete {each}/32 dev lo" for each in (hosts if lives else {*hosts, peer})])
         stack.enter_context(calling(phone, WEB))
         wait_for_state(border, "doubtful")
-        with at_last:
-            wait_for("the line to be lost", lambda: "suppress_prefixlength" in border.run("ip rule"), 15)
-
-
-def test_a_dead_line_is_lost_though_its_only_phone_calls_one_of_its_servers(net: Network) -> None:
-    lose_line_under_a_call(net, WEB, contextlib.nullcontext())
-
-
-@open_bug("nothing can ask a call's peer whether it lives")
-def test_a_dead_line_is_lost_though_its_only_phone_has_a_call(net: Network) -> None:
-    lose_line_under_a_call(net, "203.0.113.82", the_bug())
+        if lives:
+            holds_for("the line stays in use", lambda: not is_lost(), 10)
+        else:
+            wait_for("the line to be lost", is_lost, 15)
 
 
 def test_a_stream_that_still_comes_in_does_not_prove_a_deaf_provider(net: Network) -> None:
@@ -221,6 +219,42 @@ def test_a_provider_that_answers_in_others_names_is_doubted(net: Network, closin
         holds_for("the doubt lasts", lambda: border.ctl("status")["uplink_state"] == "doubtful", 3)
         server.nft("delete table ip line")
         wait_for_state(border)
+
+
+def test_a_closed_provider_is_doubted_though_it_lets_pings_through(net: Network) -> None:
+    server, border, lamp = district(net)
+    hosts = [f"203.0.113.{number}" for number in range(80, 88)]
+    ip(server, *[f"address add {each} dev lo" for each in hosts])
+    phone = online_phone(net, border, lamp)
+    wait_until_it_is_a_far_host(server, phone, WEB)
+    with listen(server, 443), contextlib.ExitStack() as pages:
+        for host in hosts:
+            pages.enter_context(calling(phone, host))
+        holds_for("pages load", lambda: border.ctl("status")["uplink_state"] == "working", 1)
+        server.nft("table ip line { chain in { type filter hook input priority 0; meta l4proto 6 drop; }; }")
+        wait_for_state(border, "doubtful", 10)
+        holds_for("the doubt lasts", lambda: border.ctl("status")["uplink_state"] == "doubtful", 3)
+        server.nft("delete table ip line")
+        wait_for_state(border, timeout=5)
+
+
+@pytest.mark.parametrize("outage", ["", "ip daddr 203.0.113.0/24"], ids=["with-its-gateway", "behind-a-modem"])
+def test_a_short_outage_is_soon_forgotten_though_no_far_host_answers_pings(net: Network, outage: str) -> None:
+    server, border, lamp = district(net)
+    hosts = [WEB, "203.0.113.81"]
+    ip(server, *[f"address add {each} dev lo" for each in hosts])
+    server.nft("table ip hosts { chain in { type filter hook input priority 0; "
+               "ip daddr 203.0.113.0/24 meta l4proto 1 drop; }; }")
+    phones = [online_phone(net, border, lamp), net.phone("other", lamp)]
+    phones[1].lease()
+    wait_for_state(border)
+    with listen(server, 443) if outage else contextlib.nullcontext():
+        server.nft(f"table ip line {{ chain in {{ type filter hook input priority 0; {outage} drop; }}; }}")
+        with calling(phones[0], hosts[0]), calling(phones[1], hosts[1]):
+            wait_for_state(border, "doubtful")
+            holds_for("the doubt lasts", lambda: border.ctl("status")["uplink_state"] == "doubtful", 3)
+        server.nft("delete table ip line")
+        wait_for_state(border, timeout=5)
 
 
 def test_servers_that_drop_pings_and_bare_syns_prove_a_good_line(net: Network) -> None:

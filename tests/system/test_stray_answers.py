@@ -1,4 +1,4 @@
-"""A provider may send IPv6 answers to another border than the one that let their questions out."""
+"""A provider may send untranslated answers to another border than the one that let their questions out."""
 
 import contextlib
 import socket
@@ -14,6 +14,7 @@ from rig.waiting import repeating
 from test_beside_other_settings import ip
 from test_border import PUBLIC
 from test_border_firewall import online_phone
+from test_errors_and_fragments import IP_MTU_DISCOVER, IP_PMTUDISC_OMIT
 from test_guards_fail_closed import district, heard
 from test_forwarding import tunnel
 from test_guards_without_daemon import Knock, arrivals, bridge_uplink
@@ -128,7 +129,6 @@ def test_an_answer_finds_the_border_that_knows_it(net: Network, bridged: bool, f
         assert not arrivals([Knock(line.server, line.lamp if for_a_router else line.phone, asker[0])])
 
 
-@open_bug("only IPv6 is copied to the other borders")
 def test_untranslated_ipv4_may_come_back_by_another_border(net: Network) -> None:
     server, border, lamp = district(net)
     border.settings.update(nat=False)
@@ -142,8 +142,18 @@ def test_untranslated_ipv4_may_come_back_by_another_border(net: Network) -> None
     with near, far:
         ip(server, f"route add {phone.address} via 198.51.100.3")
         far.send(b"news")
-        with the_bug():
-            assert heard(near, 5)
+        assert heard(near, 5)
+    near, far = (each.socket(kind=socket.SOCK_DGRAM) for each in [phone, server])
+    with near, far:
+        far.bind((SERVER, 0))
+        far.setsockopt(socket.IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_OMIT)
+        wait_for("a question", lambda: near.sendto(b"?", far.getsockname()) and heard(far, 1))
+        asker = far.recvfrom(1)[1]
+        for size in [5, 1472, 3000]:
+            assert passes(size, far, near, asker), size
+    with Transfer(server, SERVER, phone) as download:
+        download.wait_for_progress("the start")
+    assert not arrivals([Knock(server, phone, phone.address, 22 + size, size) for size in [5, 3000]])
 
 
 @open_bug("only what comes by the uplink is copied")

@@ -56,12 +56,41 @@ def test_a_connection_outlasts_the_loss_and_return_of_the_uplinks_address(
         assert near.recv(9) == b"news"
 
 
-def test_the_operators_choice_of_address_holds_beside_a_masquerade(net: Network) -> None:
+@pytest.mark.parametrize("rules", [
+    "insert rule inet fw4 srcnat ip saddr 192.168.1.5 snat ip to 192.0.2.16",
+    "insert rule inet fw4 srcnat ip saddr 100.68.0.0/14 snat ip to 192.0.2.16",
+    "add chain inet fw4 vpn; add rule inet fw4 vpn snat ip to 192.0.2.16; "
+    "insert rule inet fw4 srcnat oifname wg0 jump vpn"], ids=["host", "subnet", "interface"])
+def test_a_connection_outlasts_a_blink_beside_a_masquerade_and_an_unrelated_snat(
+        net: Network, rules: str) -> None:
+    server, border, lamp = district(net)
+    configure = [f"address add {PUBLIC}/24 dev wan0", f"route add default via {SERVER}"]
+    ip(server, f"address add {WEB} dev lo")
+    ip(border, "-4 address flush dev wan0", *configure)
+    border.nft(OPENWRTS_NAT)
+    border.nft(rules)
+    net.start(border, lamp)
+    phone = net.phone("phone", lamp)
+    phone.lease()
+    phone.wait_to_ping(WEB)
+    near, far = connect(server, WEB, phone)
+    with near, far:
+        ip(border, "-4 address flush dev wan0")
+        border.daemon.wait_for_output("has failed for IPv4")
+        ip(border, *configure)
+        phone.wait_to_ping(WEB)
+        far.send(b"news")
+        assert heard(near, 3)
+
+
+@pytest.mark.parametrize("match", ["oifname wan0", 'oifname "wan*" ip saddr 100.0.0.0/8', "ip saddr 96.0.0.0/4",
+                                   "ip saddr != 192.168.1.5", "ip saddr { 10.0.0.1, 100.0.0.0/9 }"])
+def test_the_operators_choice_of_address_holds_beside_a_masquerade(net: Network, match: str) -> None:
     server, border, lamp = district(net)
     ip(server, f"route add 192.0.2.16 via {PUBLIC}")
     border.nft(OPENWRTS_NAT)
     phone = online_phone(net, border, lamp)
-    border.nft("insert rule inet fw4 srcnat oifname wan0 snat ip to 192.0.2.16")
+    border.nft(f"insert rule inet fw4 srcnat {match} snat ip to 192.0.2.16")
     wait_for("that address", lambda: source_seen(phone, server, SERVER) == "192.0.2.16")
 
 

@@ -118,11 +118,11 @@ VERIFIED_ONCE int time_handshake(__u32 server, __u32 fingerprint, bool answer) {
 
 INLINE Calls& calls_of(const Packet& packet) { return tables.calls[opaque(!packet.v6) % 2]; }
 
-INLINE void count_call(const Packet& packet, __u32 owner, __u32 fingerprint) {
+INLINE void count_call(__sk_buff* frame, const Packet& packet, __u32 owner, __u32 fingerprint) {
   time_handshake(packet.destination.words[3], fingerprint, false);
   if (reach_of(packet.destination) != Reach::internet) return;
   Calls& calls = calls_of(packet);
-  calls.last[calls.count % Calls::kKept] = {owner, packet.destination.words[3]};
+  calls.last[calls.count % Calls::kKept] = {owner, packet.port(frame), packet.destination};
   ++calls.count;
 }
 
@@ -130,7 +130,8 @@ INLINE void count_call(const Packet& packet, __u32 owner, __u32 fingerprint) {
 // gone, so errors and private senders prove nothing.
 INLINE void count_answer(__sk_buff* frame, const Packet& packet) {
   const __u32 from = frame->ingress_ifindex;
-  const bool strayed = packet.v6 && from == tables.hub && index_of(packet, packet.source) == kOutside;
+  const bool strayed = from == tables.hub && index_of(packet, packet.source) == kOutside &&
+                       (packet.v6 || reach_of(packet.source) == Reach::internet);
   if (tables.uplink == 0 || (from != tables.uplink && !strayed)) return;
   __sync_fetch_and_add(&tables.bytes_in, frame->len - ETH_HLEN);
   tables.provider.on_answer(index_of(packet, packet.destination), frame->len);

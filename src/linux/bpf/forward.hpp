@@ -2,6 +2,7 @@
 
 #include "linux/bpf/border.hpp"
 #include "linux/bpf/detours.hpp"
+#include "linux/bpf/holders.hpp"
 #include "linux/bpf/slowing.hpp"
 #include "linux/bpf/steering.hpp"
 #include "linux/bpf/strays.hpp"
@@ -57,11 +58,19 @@ INLINE Passage let_out(__sk_buff* frame, const Packet& packet) {
   const __u32 owner = owner_of(packet, packet.source);
   if (owner == 0) return Passage::leaves;
   const FlowOfPacket flow = flow_of(frame, packet, owner);
-  if (flow.role == Role::query) return Passage::leaves;
-  if (flow.role == Role::opening) count_call(packet, owner, flow.fingerprint);
-  return let_flow_out(origin_of(frame, packet, owner, flow.role), flow.fingerprint,
-                      packet.wrapping.has(kExit),
-                      tcp_number(frame, packet, __builtin_offsetof(TcpHeader, acknowledged)));
+  const __u64 origin = origin_of(frame, packet, owner, flow.role);
+  if (flow.role == Role::opening) count_call(frame, packet, owner, flow.fingerprint);
+  if (flow.role != Role::query) {
+    const Passage passage =
+        let_flow_out(origin, flow.fingerprint, packet.wrapping.has(kExit),
+                     tcp_number(frame, packet, __builtin_offsetof(TcpHeader, acknowledged)));
+    if (passage != Passage::leaves) return passage;
+  }
+  // Some servers choose a machine by the label, so a flow must have the same whether it was wrapped or not.
+  if (packet.v6) set_label(frame, 0);
+  if (packet.protocol != IPPROTO_TCP && packet.payload != 0 && !packet.is_icmp_error(frame))
+    note_peer(origin, flow.fingerprint, peer_bits(packet.destination, ports_or_identifier(frame, packet)));
+  return Passage::leaves;
 }
 
 // A packet that names its exit is dropped in silence while that has no way out, since its connection waits.
@@ -120,6 +129,7 @@ INLINE Outcome forward(__sk_buff* frame, Packet& packet, __u8 ttl) {
   __u32 anchor = 0;
   Match match = Match::none;
   if (!packet.wrapped) {
+    if (kEntrance == Entrance::mesh && has_folded_name(packet)) return {.snag = Snag::needs_hub};
     match = find_hop(packet, hop, anchor);
     if (kEntrance != Entrance::mesh && match != Match::longer) {
       const Snag snag = steer<kEntrance == Entrance::hub>(frame, packet, hop);
@@ -127,7 +137,13 @@ INLINE Outcome forward(__sk_buff* frame, Packet& packet, __u8 ttl) {
       packet.hide_from_verifier(frame);
     }
   } else if (!packet.wrapping.has(kExit)) {
-    return {.snag = Snag::needs_hub};
+    if (kEntrance != Entrance::hub) return {.snag = Snag::needs_hub};
+    match = find_hop(packet, hop, anchor);
+  }
+  if (kEntrance == Entrance::hub) {
+    match = hidden(frame, match);
+    anchor = hidden(frame, anchor);
+    hop.interface = hidden(frame, hop.interface);
   }
   bool wraps = packet.wrapping.word != 0;
   if (wraps ? leaves_here(packet) : match == Match::none) return leave_here(frame, packet);
@@ -146,8 +162,10 @@ INLINE Outcome forward(__sk_buff* frame, Packet& packet, __u8 ttl) {
     if (mtu == 0) return {drop(no_route)};
     if (room > mtu) {
       // IPv6 lets no link refuse so short a packet. It has no NAT, so the default routes will do.
-      const bool goes_bare = kEntrance == Entrance::hub && packet.v6 && length - added <= IPV6_MIN_MTU;
+      const __u32 longest = packet.wrapping.names_phone() ? mtu : IPV6_MIN_MTU;
+      const bool goes_bare = kEntrance == Entrance::hub && packet.v6 && length - added <= longest;
       if (!goes_bare || !unwrap(frame, packet)) return {0, Snag::too_long, mtu - added};
+      if (packet.wrapping.names_phone() && !fold_name(frame, packet)) return {drop(not_routable)};
       wraps = false;
     }
   }

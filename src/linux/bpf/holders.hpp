@@ -1,29 +1,116 @@
 #pragma once
 
-#include "linux/bpf/addresses.hpp"
+#include "linux/bpf/bindings.hpp"
+#include "linux/bpf/wrapping.hpp"
 
-// Keeps the answers of a phone's connections from its address's next holder. A border that cannot be sure who
-// has the address names the phone in each answer, and the router that delivers it compares.
+// Keeps the answers of a phone's connections from any other holder of its address. A border that cannot be
+// sure who has the address names each answer's phone, and the router that delivers it compares.
 namespace tidemesh::bpf {
+
+// In a Wrapping that names a phone: the rest is a sender_tag(), and not a table::PhoneTag.
+constexpr __u32 kAsSender = 1 << 15;
 
 INLINE bool border_is_attended() { return current_second() <= tables.holders_reviewed + 1; }
 
-// For a packet from outside for that place in the pool. Gives a Wrapping's word, or 0 if it needs none.
-VERIFIED_ONCE __u32 name_holder(__u32 index) {
-  const volatile Holding* holding = lookup<Holding>(&holdings, &index);
-  if (holding == nullptr || (current_second() < holding->sure_until && border_is_attended())) return 0;
-  const __u32 tag = holding->tag;
-  return tag != 0 ? Wrapping::kForPhone | tag : 0;
+INLINE Holding* holding_of(__u32 owner) {
+  const __u32 index = owner - tables.pool;
+  return lookup<Holding>(&holdings, &index);
+}
+
+// For a datagram that leaves. Questions are otherwise not recorded.
+VERIFIED_ONCE int note_peer(__u64 from, __u64 fingerprint, __u32 bits) {
+  const auto origin = __builtin_bit_cast(Origin, from);
+  const Holding* holding = holding_of(origin.owner);
+  if (origin.tag == 0 || holding == nullptr || holding->sender() == origin.tag) return 0;
+  Binding* binding = binding_of(origin, fingerprint);
+  if (binding == nullptr) return holding->tags != 0 && bind_flow(from, fingerprint, Binding::open, bits);
+  if (binding->state != Binding::open) return 0;
+  binding->sender = origin.tag;
+  binding->number |= bits;
+  return 0;
+}
+
+VERIFIED_ONCE bool may_have_another_holder(__u32 owner) {
+  const Holding* holding = holding_of(owner);
+  return holding != nullptr &&
+         (!border_is_attended() || (holding->tags != 0 && current_second() >= holding->sure_until));
+}
+
+// `fragment` is as in Packet. One after the first has no fingerprint.
+VERIFIED_ONCE __u32 name_owner(__u32 owner, __u64 fingerprint, __u32 bits, __u32 fragment) {
+  FirstFragment& first = tables.first_fragments[spread(spread(~owner) + fragment) % kFirstFragments];
+  if (fingerprint == 0 && first.owner == ~owner && first.id == fragment) return first.flow.fingerprint;
+  const Holding* holding = holding_of(owner);
+  if (holding == nullptr) return 0;
+  const Binding* binding = any_binding(owner, fingerprint);
+  const __u32 sender = binding != nullptr ? sender_to(*binding, fingerprint, bits) : 0;
+  const __u32 name = sender != 0 && sender != holding->sender() ? kAsSender | sender : holding->tag();
+  const __u32 word = name != 0 ? Wrapping::kForPhone | name : 0;
+  if (fragment != 0) first = {~owner, fragment, {word}};
+  return word;
+}
+
+// For a packet from outside. Gives a Wrapping's word, or 0 if it needs none.
+INLINE __u32 name_phone(__sk_buff* frame, const Packet& packet) {
+  const __u32 owner = owner_of(packet, packet.destination);
+  if (!may_have_another_holder(owner)) return 0;
+  Address peer = packet.source;
+  __u32 ports = reversed(ports_or_identifier(frame, packet));
+  Packet sent = packet;
+  if (packet.is_icmp_error(frame) && sent.read(frame, packet.payload + kIcmpHeader)) {
+    peer = sent.destination;
+    ports = ports_or_identifier(frame, sent);
+  }
+  const __u64 fingerprint = fingerprint_toward(sent, peer, hidden(frame, ports));
+  return name_owner(owner, fingerprint * is_below(0, packet.payload), peer_bits(peer, ports),
+                    packet.fragment);
 }
 
 // Gives the word with which such a packet goes on: the same, or 0 once it has found its phone here, or
-// kWrongHolder.
+// kWrongHolder. The border then takes that phone for another, so its packets are wrapped from now on, which
+// names it.
 constexpr __u32 kWrongHolder = 1;
 VERIFIED_ONCE __u32 compare_holder(__u32 index, __u32 word) {
   const __u64 mac = mac_of_holder(index);
   if (mac == 0) return word;
-  const __u32 tag = 1 + (swapped(mac) >> 16) % ((1 << 15) - 1);  // as table::tag_of
-  return word == (Wrapping::kForPhone | tag) ? 0 : kWrongHolder;
+  const __u64 number = swapped(mac) >> 16;
+  const __u32 tag = 1 + number % ((1 << 15) - 1);  // as table::tag_of
+  if (word == (Wrapping::kForPhone | ((word & kAsSender) != 0 ? kAsSender | sender_tag(number) : tag)))
+    return 0;
+  const __u32 owner = tables.pool + index;
+  if (Plan* plan = lookup<Plan>(&plans, &owner)) plan->of[0].alone = plan->of[1].alone = 0;
+  return kWrongHolder;
+}
+
+INLINE bool may_be_for_holder(Packet& packet) {
+  if (!packet.wrapping.names_phone()) return true;
+  packet.wrapping = {compare_holder(index_of(packet, packet.destination), packet.wrapping.word)};
+  return packet.wrapping.word != kWrongHolder;
+}
+
+// No router may split IPv6, so where a link has no room for the wrapping, the name ends the flow label.
+// The source then begins as no address does, and the four bits that it had begin the label.
+constexpr __u32 kFoldedStart = 0xe;
+
+INLINE bool has_folded_name(const Packet& packet) {
+  return packet.v6 && swapped(packet.source.words[0]) >> 28 == kFoldedStart;
+}
+
+INLINE bool begin_source(__sk_buff* frame, Packet& packet, __u32 start) {
+  __u32& first = packet.source.words[0];
+  first = swapped(start << 28 | swapped(first) % (1 << 28));
+  return store(frame, kSourceAt, first, BPF_F_RECOMPUTE_CSUM);
+}
+
+INLINE bool fold_name(__sk_buff* frame, Packet& packet) {
+  return set_label(frame, swapped(packet.source.words[0]) >> 28 << 16 | packet.wrapping.word % 0x10000) &&
+         begin_source(frame, packet, kFoldedStart);
+}
+
+INLINE bool unfold_name(__sk_buff* frame, Packet& packet) {
+  const __u32 label = flow_label(frame);
+  packet.wrapping = {Wrapping::kForPhone | label % 0x10000};
+  return set_label(frame, 0) && begin_source(frame, packet, label >> 16);
 }
 
 }  // namespace tidemesh::bpf

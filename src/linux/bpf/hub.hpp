@@ -9,39 +9,34 @@
 // The program on the hub, which has the kernel's own packets for the pool, and those that met a snag.
 namespace tidemesh::bpf {
 
-extern "C" SECTION("tc") int hub_out(__sk_buff* frame) {
-  if (frame->protocol == swapped(Question::kEtherType)) return answer_next_daemon(frame);
-  Packet packet;
-  if (!packet.read(frame, ETH_HLEN) || stays_on_link(packet)) return drop(not_routable);
-  if (is_border() && is_copy_of_stray(frame, packet)) {
-    const __u32 mtu = mtu_that_stops_stray(frame, packet);
-    if (mtu == 0) return send_stray(frame, packet, kMeshTtl);
-    frame->priority = kPassedFirewall;
-    return send_error(frame, packet, {0, Snag::too_long, mtu});
-  }
-  if (came_from_outside(frame, packet) && !may_enter(frame, packet)) return drop(from_outside);
-  packet.hide_from_verifier(frame);
-  if (!cut_to_length(frame, packet))
-    return packet.payload == 0 && cut_fragment(frame, packet.length) ? go_out_by_hub() : drop(not_routable);
-  if (packet.detoured()) return drop(wrapped_outside);
+INLINE Outcome pass_stray(__sk_buff* frame, Packet& packet) {
+  const __u32 mtu = mtu_that_stops_stray(frame, packet);
+  return mtu == 0 ? Outcome{send_stray(frame, packet, kMeshTtl)} : Outcome{0, Snag::too_long, mtu};
+}
+
+INLINE Outcome pass_on(__sk_buff* frame, Packet& packet) {
+  if (packet.detoured()) return {drop(wrapped_outside)};
   if (packet.wrapped) {
-    if (!came_from_district(frame)) return drop(wrapped_outside);
+    if (!came_from_district(frame)) return {drop(wrapped_outside)};
     if (!packet.wrapping.has(kExit)) {
-      if (!unwrap(frame, packet)) return drop(not_routable);
-      if (!packet.wrapping.names_phone()) return go_out_by_hub();
+      if (!may_be_for_holder(packet)) return {drop(from_outside)};
+      if (!packet.wrapping.names_phone())
+        return {unwrap(frame, packet) ? go_out_by_hub() : drop(not_routable)};
     }
+  } else if (has_folded_name(packet)) {
+    if (!came_from_district(frame) || !unfold_name(frame, packet)) return {drop(wrapped_outside)};
   }
   packet.hide_from_verifier(frame);
   const __u32 to = index_of(packet, packet.destination);
   if (to == kCheckSource || index_of(packet, packet.source) == kCheckSource)
-    return turn_check_round(frame, to == kCheckSource);
+    return {turn_check_round(frame, to == kCheckSource)};
   if (is_border() && to != kOutside) count_answer(frame, packet);
   packet.hide_from_verifier(frame);
   if (is_border() && frame->ingress_ifindex == tables.uplink) follow_sender(frame, packet, to);
   packet.hide_from_verifier(frame);
   if (packet.protocol == Receipt::kProtocol && index_of(packet, packet.source) == kGateway) {
-    if (!came_from_district(frame)) return drop(from_outside);
-    if (is_receipt_for_guest(packet)) return take_receipt(frame, packet);
+    if (!came_from_district(frame)) return {drop(from_outside)};
+    if (is_receipt_for_guest(packet)) return {take_receipt(frame, packet)};
   }
   packet.hide_from_verifier(frame);
   if (is_border() && to != kOutside && index_of(packet, packet.source) == kOutside)
@@ -49,13 +44,23 @@ extern "C" SECTION("tc") int hub_out(__sk_buff* frame) {
   packet.hide_from_verifier(frame);
   if (frame->ingress_ifindex == 0) allow_for_wrapping(frame, packet);
   packet.hide_from_verifier(frame);
-  if (is_border() && came_from_outside(frame, packet)) packet.wrapping = {name_holder(to)};
-  if (packet.wrapping.names_phone()) {
-    packet.wrapping = {compare_holder(to, packet.wrapping.word)};
-    if (packet.wrapping.word == kWrongHolder) return drop(from_outside);
-  }
+  if (is_border() && came_from_outside(frame, packet)) packet.wrapping = {name_phone(frame, packet)};
   packet.hide_from_verifier(frame);
-  Outcome outcome = forward<Entrance::hub>(frame, packet, packet.ttl);
+  if (!packet.wrapped && !may_be_for_holder(packet)) return {drop(from_outside)};
+  packet.hide_from_verifier(frame);
+  return forward<Entrance::hub>(frame, packet, packet.ttl);
+}
+
+extern "C" SECTION("tc") int hub_out(__sk_buff* frame) {
+  if (frame->protocol == swapped(Question::kEtherType)) return answer_next_daemon(frame);
+  Packet packet;
+  if (!packet.read(frame, ETH_HLEN) || stays_on_link(packet)) return drop(not_routable);
+  if (!is_copy_of_stray(frame) && came_from_outside(frame, packet) && !may_enter(frame, packet))
+    return drop(from_outside);
+  packet.hide_from_verifier(frame);
+  if (!cut_to_length(frame, packet))
+    return packet.payload == 0 && cut_fragment(frame, packet.length) ? go_out_by_hub() : drop(not_routable);
+  Outcome outcome = is_copy_of_stray(frame) ? pass_stray(frame, packet) : pass_on(frame, packet);
   if (outcome.snag == Snag::none) return outcome.verdict;
   outcome = {0, hidden(frame, outcome.snag), hidden(frame, outcome.mtu)};
   packet.hide_from_verifier(frame);
@@ -65,6 +70,7 @@ extern "C" SECTION("tc") int hub_out(__sk_buff* frame) {
     return stop_at_border(frame, packet, outcome.snag == Snag::misdirected);
   if (outcome.snag == Snag::exit_lost && packet.protocol == IPPROTO_TCP) return send_reset(frame, packet);
   packet.hide_from_verifier(frame);
+  if (is_copy_of_stray(frame)) frame->priority = kPassedFirewall;
   return send_error(frame, packet, outcome);
 }
 

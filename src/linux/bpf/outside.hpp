@@ -66,7 +66,7 @@ constexpr __u32 kCopiedIndex = 0x746d;
 INLINE int copy_bare_stray(__sk_buff* frame, Packet& packet, __u32 offset) {
   if (offset == 0) {
     frame->tc_index = kCopiedIndex;
-    if (add_ethernet_header(frame, packet)) copy_stray(frame);
+    if (add_ethernet_header(frame, packet)) copy_stray(frame, packet);
   }
   return helper<BPF_FUNC_redirect>(frame->ifindex, __u64{BPF_F_INGRESS});
 }
@@ -93,7 +93,7 @@ extern "C" SECTION("tc") int uplink_in(__sk_buff* frame) {
   } else if (!is_for_border(frame, packet)) {
     if (frame->tc_index != kCopiedIndex && is_stray(frame, packet)) {
       if (tables.uplink_is_ethernet == 0) return copy_bare_stray(frame, packet, offset);
-      copy_stray(frame);
+      copy_stray(frame, packet);
     }
     if (!may_latch) return kPass;
     latch(frame);

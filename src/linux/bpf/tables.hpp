@@ -3,6 +3,7 @@
 #include "linux/bpf/arrivals.hpp"
 #include "linux/bpf/flows.hpp"
 #include "linux/bpf/garden_table.hpp"
+#include "linux/bpf/holding.hpp"
 #include "linux/bpf/itinerary.hpp"
 #include "linux/bpf/outlet.hpp"
 #include "linux/bpf/provider_gauge.hpp"
@@ -23,7 +24,7 @@ inline constexpr __u32 kSenders = 128;
 inline constexpr __u32 kTalkers = 1024;
 inline constexpr __u32 kOpenPorts = 9;
 inline constexpr __u32 kInboundInterfaces = 16;
-inline constexpr __u32 kIpv6Borders = 8;
+inline constexpr __u32 kPeerBorders = 8;
 inline constexpr __u32 kOwnAddresses = 1024;
 inline constexpr __u32 kNetworks = 512;
 inline constexpr __u32 kStrandedSyns = 256;
@@ -47,12 +48,6 @@ inline constexpr __u16 kLocal = 0x8000;
 // An array's elements take 8 bytes at least, so four addresses share one.
 struct HostGroup {
   __u16 entries[4];
-};
-
-// Whose connections a border tracks for an address.
-struct Holding {
-  __u32 sure_until;  // the second at which that phone's lease runs out, or 0 if another may have the address
-  __u32 tag;         // its table::PhoneTag, or 0
 };
 
 struct PrefixKey {
@@ -132,7 +127,8 @@ struct Calls {
   __u32 answers;
   struct {
     __u32 phone;
-    __u32 server;
+    __u32 port;
+    Address server;
   } last[kKept];  // by their count
 };
 
@@ -198,7 +194,8 @@ struct Tables {
   __u32 hub;
   __u32 uplink;
   __u32 inbound[kInboundInterfaces];  // from which hosts may call phones
-  __u32 ipv6_borders[kIpv6Borders];   // the exits of the others that carry IPv6, and then zeros
+  // The exits of the others whose answers may come here, and then zeros: IPv6, then IPv4.
+  __u32 peer_borders[2][kPeerBorders];
   __u32 uplink_is_ethernet;
   __u32 latch_may_be_missed;  // since another filter comes before uplink_in
   __u32 holders_reviewed;     // the second at which the daemon last did so

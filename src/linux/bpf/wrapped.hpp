@@ -18,7 +18,7 @@ struct Wrapping {
   static constexpr int kPurposeShift = 25;
   static constexpr __u32 kFollowsQuote = 1 << 27;  // an ICMP error, on its way to the phone's router
   static constexpr int kRevisionShift = 28;
-  // Without kExit, and beside a table::PhoneTag: an answer that is for no other holder of its address.
+  // Without kExit, and beside a phone's name: an answer that is for no other holder of its address.
   static constexpr __u32 kForPhone = 1 << 28;
   static constexpr __u32 kBehindDetour = 1;  // in place of one that was not read
 

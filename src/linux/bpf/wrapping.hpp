@@ -10,6 +10,8 @@ namespace tidemesh::bpf {
 // The sizes of a merged packet's segments stay, as does whatever a card has found of its checksum.
 constexpr __u64 kKeepOffloads = BPF_F_ADJ_ROOM_FIXED_GSO | BPF_F_ADJ_ROOM_NO_CSUM_RESET;
 
+constexpr __u32 kSourceAt = ETH_HLEN + __builtin_offsetof(ipv6hdr, saddr);
+
 template <typename Header>
 struct Wrapped {
   Header header;
@@ -49,10 +51,10 @@ INLINE Tour tour_of(__sk_buff* frame, const Packet& packet) {
 
 // Gives the packet its Wrapping in that many bytes, which may be none. One that it has already keeps its tag.
 INLINE bool set_wrapping(__sk_buff* frame, Packet& packet, __u32 bytes, const Tour& tour = {}) {
-  const int growth = bytes - packet.wrapping_bytes();
+  const int growth = hidden(frame, bytes - packet.wrapping_bytes());
   __u16 tag = 0;
-  if (packet.wrapped) load(frame, ETH_HLEN + sizeof(iphdr) + 2, tag);
-  if (!packet.wrapped && !packet.v6) tag = swapped<__u16>(tag_of_holder(packet.source.words[3]));
+  if (packet.wrapped && !packet.v6) load(frame, ETH_HLEN + sizeof(iphdr) + 2, tag);
+  if (!packet.wrapped) tag = swapped<__u16>(tag_of_holder(swapped(owner_of(packet, packet.source))));
   if (packet.options || (growth != 0 && !make_room(frame, growth, BPF_ADJ_ROOM_NET, kKeepOffloads)))
     return false;
   packet.wrapped = bytes != 0;
@@ -72,7 +74,7 @@ INLINE bool set_wrapping(__sk_buff* frame, Packet& packet, __u32 bytes, const To
   if (!load(frame, ETH_HLEN, all.header)) return false;
   all.header.payload_len = stated_length(frame->len - ETH_HLEN - sizeof all.header);
   all.header.nexthdr = bytes != 0 ? IPPROTO_DSTOPTS : packet.first_header;
-  return store_wrapped(frame, all, bytes);
+  return store_wrapped(frame, all, bytes) && (tag == 0 || set_label(frame, kSendersLabel + swapped(tag)));
 }
 
 INLINE bool wrap(__sk_buff* frame, Packet& packet) {

@@ -7,6 +7,7 @@
 
 #include <cstring>
 
+#include "admin/management.hpp"
 #include "linux/io/system.hpp"
 #include "linux/io/text.hpp"
 
@@ -48,13 +49,19 @@ FirewallRule read_rule(const Phones& phones, Bytes entry) {
   rule.has_other_test = is_set(header.dmsk) || header.proto != 0 || header.outiface[0] != 0 ||
                         header.invflags != 0 || target_at > sizeof(Entry);
   const auto pick = [&](bool of_phones) { (of_phones ? rule.picks_phones : rule.picks_others) = true; };
+  const auto name_in = [](const char* letters, const auto& mask) {
+    return bytes_of({letters, static_cast<size_t>(std::ranges::count(mask, 0xff))});
+  };
   if (header.iniface[0] != 0 && (header.invflags & IPT_INV_VIA_IN) == 0)
-    pick(phones.come_by(
-        bytes_of({header.iniface, static_cast<size_t>(std::ranges::count(header.iniface_mask, 0xff))})));
+    pick(phones.come_by(name_in(header.iniface, header.iniface_mask)));
+  if ((header.invflags & IPT_INV_VIA_OUT) == 0)
+    rule.misses_phones = !phones.leave_by(name_in(header.outiface, header.outiface_mask));
   if (is_set(header.smsk) && (header.invflags & IPT_INV_SRCIP) == 0) {
     Prefix source = sizeof header.src == 4 ? Prefix::of(Ipv4{}, 32) : Prefix::of(Ipv6{}, 128);
     std::memcpy(source.bytes.data(), &header.src, sizeof header.src);
     pick(phones.have(source));
+    if constexpr (std::is_same_v<Header, ipt_ip>)
+      rule.misses_phones |= !phones.may_send_from(ntohl(header.src.s_addr), ntohl(header.smsk.s_addr));
   }
   for (size_t at = sizeof(Entry); at <= target_at;) {
     const auto extension = read_as<Extension>(entry, at);
@@ -108,6 +115,12 @@ void read_table(const Phones& phones, ChainName name, std::map<ChainName, Chain>
 }
 
 }  // namespace
+
+bool Phones::may_send_from(uint32_t source, uint32_t mask) const {
+  return std::ranges::any_of(std::array{pool.ipv4, admin::kBesidePool}, [&](const Prefix& own) {
+    return ((own.ipv4().value ^ source) & mask) >> (32 - own.length) == 0;
+  });
+}
 
 SourceNat source_nat_of(std::string_view target, Bytes settings) {
   constexpr size_t kFlagsAt = 4;

@@ -4,7 +4,7 @@
 
 #include "core/settings.hpp"
 
-// As much of the operator's firewall as shows whether it is meant to stop phones.
+// As much of the operator's firewall as shows whether it is meant to stop or to translate phones.
 namespace tidemesh::os {
 
 struct ChainName {
@@ -18,14 +18,20 @@ struct Phones {
   bool have(const Prefix& source) const {
     return pool.ipv4.contains(source) || (pool.ipv6 && pool.ipv6->contains(source));
   }
+  bool come_by(Bytes name) const { return matches(access, name); }
+  bool leave_by(Bytes name) const { return matches(uplink, name); }
+  // Routers' own packets count too. The numbers are in host byte order.
+  bool may_send_from(uint32_t source, uint32_t mask) const;
+
   // A name that ends in a wildcard has no zero.
-  bool come_by(Bytes name) const {
-    return (access + std::string(name.size(), '\0')).starts_with(std::string(name.begin(), name.end()));
+  static bool matches(const std::string& interface, Bytes name) {
+    return (interface + std::string(name.size(), '\0')).starts_with(std::string(name.begin(), name.end()));
   }
 
   const Pool& pool;
-  const std::string& access;
+  std::string access;
   int access_index;
+  std::string uplink;
 };
 
 // In rising order of how much it is the operator's own choice.
@@ -40,6 +46,7 @@ struct FirewallRule {
 
   bool picks_phones = false;
   bool picks_others = false;
+  bool misses_phones = false;  // for certain, in IPv4 and on their way out by the uplink
   bool stops = false;
   bool accepts = false;
   bool has_other_test = false;

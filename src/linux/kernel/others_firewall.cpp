@@ -22,16 +22,26 @@ void list(nf_tables_msg_types kind, const std::function<void(const nfgenmsg&, co
 
 uint32_t number(const Attributes& attributes, uint16_t type) { return Reader(attributes.bytes(type)).u32(); }
 
+SourceNat source_nat_in(const Attributes& expression) {
+  const std::string kind = expression.text(NFTA_EXPR_NAME);
+  const Attributes data = expression.nested(NFTA_EXPR_DATA);
+  if (kind == "target") return source_nat_of(data.text(NFTA_TARGET_NAME), data.bytes(NFTA_TARGET_INFO));
+  if (kind == "masq")
+    return expression.bytes(NFTA_EXPR_DATA).empty() ? SourceNat::masquerade : SourceNat::chosen;
+  return kind == "nat" && number(data, NFTA_NAT_TYPE) == NFT_NAT_SNAT ? SourceNat::chosen : SourceNat::none;
+}
+
 class NftRule : public FirewallRule {
  public:
   NftRule(const Phones& phones, const ChainName& chain, const Attributes& rule) {
     rule.nested(NFTA_RULE_EXPRESSIONS).each(NFTA_LIST_ELEM, [&](Bytes bytes) {
       read(phones, chain, Attributes(bytes).text(NFTA_EXPR_NAME), Attributes(bytes).nested(NFTA_EXPR_DATA));
+      nat = std::max(nat, source_nat_in(Attributes(bytes)));
     });
   }
 
  private:
-  enum class Loaded : uint8_t { other, family, entrance_name, entrance, source4, source6, mark };
+  enum class Loaded : uint8_t { other, family, entrance_name, entrance, exit_name, source4, source6, mark };
 
   void read(const Phones& phones, const ChainName& chain, const std::string& kind, const Attributes& data) {
     read_marks(kind, data);
@@ -39,7 +49,8 @@ class NftRule : public FirewallRule {
       if (loaded_ == Loaded::family) return;
       const bool inverted = kind == "cmp" ? number(data, NFTA_CMP_OP) != NFT_CMP_EQ
                                           : kind == "range" || number(data, NFTA_LOOKUP_FLAGS) != 0;
-      if (loaded_ == Loaded::other || loaded_ == Loaded::mark || inverted) {
+      if (kind == "cmp" && !inverted) note_miss(phones, data.nested(NFTA_CMP_DATA).bytes(NFTA_DATA_VALUE));
+      if (loaded_ == Loaded::other || loaded_ == Loaded::mark || loaded_ == Loaded::exit_name || inverted) {
         has_other_test = true;
       } else {
         const bool found = kind == "cmp" ? names(phones, data.nested(NFTA_CMP_DATA))
@@ -52,12 +63,23 @@ class NftRule : public FirewallRule {
       stops = number(verdict, NFTA_VERDICT_CODE) == NF_DROP;
       accepts = number(verdict, NFTA_VERDICT_CODE) == NF_ACCEPT;
       leads_to = verdict.text(NFTA_VERDICT_CHAIN);
-    } else if (kind != "bitwise") {
+    } else if (kind == "bitwise") {
+      mask_ = number(data.nested(NFTA_BITWISE_MASK), NFTA_DATA_VALUE);
+    } else {
+      mask_ = ~0U;
       stops |= kind == "reject" || kind == "redir" || kind == "tproxy" ||
                (kind == "nat" && number(data, NFTA_NAT_TYPE) == NFT_NAT_DNAT);
       has_other_test |= kind == "match";
       loaded_ = loaded_by(kind, data);
     }
+  }
+
+  // A prefix of whole bytes has a shorter value in place of a mask.
+  void note_miss(const Phones& phones, Bytes value) {
+    if (loaded_ == Loaded::exit_name) misses_phones |= !phones.leave_by(value);
+    if (loaded_ != Loaded::source4 || value.empty() || value.size() > 4) return;
+    const uint32_t source = Reader(Writer().put(value).zeros(3).bytes()).u32();
+    misses_phones |= !phones.may_send_from(source, mask_ & ~0U << (32 - 8 * value.size()));
   }
 
   void read_marks(const std::string& kind, const Attributes& data) {
@@ -79,6 +101,7 @@ class NftRule : public FirewallRule {
       const uint32_t key = number(data, NFTA_META_KEY);
       if (key == NFT_META_IIFNAME) return Loaded::entrance_name;
       if (key == NFT_META_IIF) return Loaded::entrance;
+      if (key == NFT_META_OIFNAME) return Loaded::exit_name;
       if (key == NFT_META_MARK) return Loaded::mark;
       if (key == NFT_META_NFPROTO) return Loaded::family;
     } else if (kind == "payload" && number(data, NFTA_PAYLOAD_BASE) == NFT_PAYLOAD_NETWORK_HEADER) {
@@ -120,16 +143,8 @@ class NftRule : public FirewallRule {
 
   Loaded loaded_ = Loaded::other;
   uint32_t constant_ = 0;
+  uint32_t mask_ = ~0U;  // of what is loaded
 };
-
-SourceNat source_nat_in(const Attributes& expression) {
-  const std::string kind = expression.text(NFTA_EXPR_NAME);
-  const Attributes data = expression.nested(NFTA_EXPR_DATA);
-  if (kind == "target") return source_nat_of(data.text(NFTA_TARGET_NAME), data.bytes(NFTA_TARGET_INFO));
-  if (kind == "masq")
-    return expression.bytes(NFTA_EXPR_DATA).empty() ? SourceNat::masquerade : SourceNat::chosen;
-  return kind == "nat" && number(data, NFTA_NAT_TYPE) == NFT_NAT_SNAT ? SourceNat::chosen : SourceNat::none;
-}
 
 // OpenWrt ends every zone's chain so, even if the zone is only there to let phones ask the resolver.
 bool is_zones_default(const FirewallRule& rule) {
@@ -157,6 +172,30 @@ bool stops_phones(std::map<ChainName, Chain>& chains, const ChainName& first, ui
   return false;
 }
 
+std::map<ChainName, Chain> read_chains(const Phones& phones) {
+  std::map<ChainName, Chain> chains;
+  list(NFT_MSG_GETCHAIN, [&](const nfgenmsg& header, const Attributes& listed) {
+    const uint8_t family = header.nfgen_family;
+    if (family != NFPROTO_INET && family != NFPROTO_IPV4 && family != NFPROTO_IPV6) return;
+    const std::string table = listed.text(NFTA_CHAIN_TABLE);
+    if (table == kFirewallTable || table == kFirewallCopy) return;
+    Chain& chain = chains[{family, table, listed.text(NFTA_CHAIN_NAME)}];
+    if (listed.bytes(NFTA_CHAIN_HOOK).empty()) return;
+    const uint32_t hook = number(listed.nested(NFTA_CHAIN_HOOK), NFTA_HOOK_HOOKNUM);
+    chain.sees_forwarded =
+        hook == NF_INET_PRE_ROUTING || hook == NF_INET_FORWARD || hook == NF_INET_POST_ROUTING;
+    chain.drops_the_rest = number(listed, NFTA_CHAIN_POLICY) == NF_DROP;
+  });
+  list(NFT_MSG_GETRULE, [&](const nfgenmsg& header, const Attributes& rule) {
+    const auto chain =
+        chains.find({header.nfgen_family, rule.text(NFTA_RULE_TABLE), rule.text(NFTA_RULE_CHAIN)});
+    if (chain != chains.end())
+      chain->second.rules.push_back(static_cast<const FirewallRule&>(NftRule(phones, chain->first, rule)));
+  });
+  read_legacy_chains(phones, chains);
+  return chains;
+}
+
 }  // namespace
 
 std::unique_ptr<Netlink> open_netfilter(unsigned groups) try {
@@ -167,27 +206,8 @@ std::unique_ptr<Netlink> open_netfilter(unsigned groups) try {
 }
 
 std::string find_idle_garden(const Pool& pool, const std::string& access, const std::vector<Link>& links) {
-  std::map<ChainName, Chain> chains;
-  list(NFT_MSG_GETCHAIN, [&](const nfgenmsg& header, const Attributes& listed) {
-    const uint8_t family = header.nfgen_family;
-    if (family != NFPROTO_INET && family != NFPROTO_IPV4 && family != NFPROTO_IPV6) return;
-    if (listed.text(NFTA_CHAIN_TABLE) == kFirewallTable) return;
-    Chain& chain = chains[{family, listed.text(NFTA_CHAIN_TABLE), listed.text(NFTA_CHAIN_NAME)}];
-    if (listed.bytes(NFTA_CHAIN_HOOK).empty()) return;
-    const uint32_t hook = number(listed.nested(NFTA_CHAIN_HOOK), NFTA_HOOK_HOOKNUM);
-    chain.sees_forwarded =
-        hook == NF_INET_PRE_ROUTING || hook == NF_INET_FORWARD || hook == NF_INET_POST_ROUTING;
-    chain.drops_the_rest = number(listed, NFTA_CHAIN_POLICY) == NF_DROP;
-  });
   const Link* link = find_link(links, access);
-  const Phones phones{pool, access, link != nullptr ? link->index : 0};
-  list(NFT_MSG_GETRULE, [&](const nfgenmsg& header, const Attributes& rule) {
-    const auto chain =
-        chains.find({header.nfgen_family, rule.text(NFTA_RULE_TABLE), rule.text(NFTA_RULE_CHAIN)});
-    if (chain != chains.end())
-      chain->second.rules.push_back(static_cast<const FirewallRule&>(NftRule(phones, chain->first, rule)));
-  });
-  read_legacy_chains(phones, chains);
+  std::map<ChainName, Chain> chains = read_chains({pool, access, link != nullptr ? link->index : 0});
   uint32_t marks = 0;
   for (const auto& [name, chain] : chains) {
     if (chain.sees_forwarded) stops_phones(chains, name, marks);
@@ -203,20 +223,18 @@ std::string find_idle_garden(const Pool& pool, const std::string& access, const 
   return "";
 }
 
-bool only_masquerades() {
+bool only_masquerades(const Pool& pool, const std::string& uplink) {
+  const std::map<ChainName, Chain> chains = read_chains({pool, "", 0, uplink});
+  std::map<ChainName, bool> reached;  // by phones, of the chains that a rule leads to
+  for (const auto& [name, chain] : chains) {
+    for (const FirewallRule& rule : chain.rules)
+      reached[{name.family, name.table, rule.leads_to}] |= !rule.misses_phones;
+  }
   SourceNat most = SourceNat::none;
-  list(NFT_MSG_GETRULE, [&](const nfgenmsg& header, const Attributes& rule) {
-    const std::string table = rule.text(NFTA_RULE_TABLE);
-    if (header.nfgen_family == NFPROTO_IPV6 || table == kFirewallTable || table == kFirewallCopy) return;
-    rule.nested(NFTA_RULE_EXPRESSIONS).each(NFTA_LIST_ELEM, [&](Bytes expression) {
-      most = std::max(most, source_nat_in(Attributes(expression)));
-    });
-  });
-  std::map<ChainName, Chain> legacy;
-  read_legacy_chains({Pool(), "", 0}, legacy);
-  for (const auto& [name, chain] : legacy) {
+  for (const auto& [name, chain] : chains) {
+    if (name.family == NFPROTO_IPV6 || (reached.contains(name) && !reached.at(name))) continue;
     for (const FirewallRule& rule : chain.rules) {
-      if (name.family == AF_INET) most = std::max(most, rule.nat);
+      if (!rule.misses_phones) most = std::max(most, rule.nat);
     }
   }
   return most == SourceNat::masquerade;

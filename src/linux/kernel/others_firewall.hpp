@@ -12,8 +12,8 @@ std::string find_idle_garden(const Pool& pool, const std::string& access, const 
 
 bool has_flowtable();
 
-// Whether some rule masquerades, and none chooses an address or ports for NAT.
-bool only_masquerades();
+// Whether some rule may masquerade phones at the uplink, and none may choose their address or ports.
+bool only_masquerades(const Pool& pool, const std::string& uplink);
 
 // A socket for questions, or for the notices of those groups.
 std::unique_ptr<Netlink> open_netfilter(unsigned groups = 0);

@@ -118,6 +118,12 @@ void read_uplink(Netlink& netlink, const Pool& pool, const Roles& roles, Surroun
                     "add a route to {0} by {2}, and leave onlink out",
                     to_string(pool.gateway()), roles.access, roles.uplink));
   }
+  constexpr uint8_t kHoldsIpv4 = 96;
+  for (const Prefix& to : on_link) {
+    if (to.length >= kHoldsIpv4 && found.own_defaults.contains({.v4 = false}) &&
+        found.translator.size() < kMostSurroundings)
+      found.translator.insert(to);
+  }
   std::erase_if(on_link, [&](const Prefix& subnet) {
     return std::ranges::none_of(own, [&](const Prefix& address) { return subnet.contains(address); });
   });
@@ -207,7 +213,7 @@ Surroundings read_surroundings(Netlink& netlink, const Pool& pool, const Roles& 
     found.idle_garden = find_idle_garden(pool, roles.access, links);
     return found;
   }
-  found.only_masquerades = only_masquerades();
+  found.only_masquerades = only_masquerades(pool, roles.uplink);
   found.has_flowtable = has_flowtable();
   read_nat_sources(netlink, roles, found);
   for (const bool v4 : {true, false}) read_own_default(netlink, roles, {.v4 = v4}, found);

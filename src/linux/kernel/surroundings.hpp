@@ -29,10 +29,12 @@ struct Surroundings {
   uint32_t heeded_bits = 0;  // each of which, as a mark, some rule would tell from no mark
   std::set<Prefix> uplink_subnets;
   std::set<Prefix> uplink_addresses;  // of IPv4, however many
+  // The IPv6 addresses of an uplink that translates IPv4 (RFC 6877), which has routes to them alone.
+  std::set<Prefix> translator;
   // Those that `masquerade` would choose from, in its order, each after the subnet of the gateways that it is
   // for.
   std::vector<std::pair<Prefix, Ipv4>> nat_sources;
-  bool only_masquerades = false;  // of all the ways of NAT
+  bool only_masquerades = false;  // of all the ways of NAT that may apply to phones
   bool has_flowtable = false;
   std::set<Prefix> own_defaults;  // the main table's best default routes, where those do not take the uplink
   // The uplink's subnets, and up to 1,024 networks and own addresses on interfaces that have no role.

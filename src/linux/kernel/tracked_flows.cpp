@@ -122,7 +122,7 @@ Servers read_servers(const Pool& pool, bool v4, const std::function<bool(const P
   using Ports = std::map<Prefix, uint16_t>;
   std::map<Ipv4, Ports> open;  // Servers::kMost bounds each level
   Ports closed;
-  Ports called;  // by datagrams, which only a host that is a server too can be asked about
+  Ports called;  // by datagrams
   bool whole = true;
   const auto on_entry = [&](const nfgenmsg&, const Attributes& entry) {
     const Attributes ends = entry.nested(CTA_TUPLE_ORIG).nested(CTA_TUPLE_IP);
@@ -159,7 +159,7 @@ Servers read_servers(const Pool& pool, bool v4, const std::function<bool(const P
     for (auto& [phone, ports] : open) take_one(ports);
   }
   for (const auto& [phone, ports] : open) whole &= ports.empty();
-  for (const auto& [peer, port] : called) whole &= servers.ports.contains(peer);
+  for (const auto& [peer, port] : called) servers.peers.insert(peer);
   servers.conclusive =
       whole ? servers.ports.size() > 1 : open.size() >= kManyPhones && servers.ports.size() == Servers::kMost;
   while (take_one(closed)) continue;
@@ -169,8 +169,13 @@ Servers read_servers(const Pool& pool, bool v4, const std::function<bool(const P
 void forget_connections(const Pool& pool, const Bindings& bindings, const Unwanted& unwanted) {
   const auto is_unwanted = [&](const Attributes& tuple) {
     const std::optional<TrackedFlow> flow = flow_of(pool, tuple);
-    return flow && (unwanted.phones.contains(flow->owner) ||
-                    (unwanted.idle_phones.contains(flow->owner) && !bindings.idle(flow->owner)));
+    if (!flow) return false;
+    const auto heir = unwanted.phones.find(flow->owner);
+    if (heir == unwanted.phones.end())
+      return unwanted.idle_phones.contains(flow->owner) && !bindings.idle(flow->owner);
+    const std::optional<bpf::Binding> binding = bindings.find(*flow);
+    const uint32_t peer = bpf::peer_bits(address_in_maps(flow->peer), static_cast<uint16_t>(flow->ports));
+    return !binding || sender_to(*binding, bindings.fingerprint_of(*flow), peer) != heir->second;
   };
   std::map<Ipv4, size_t> counts;  // the pool bounds it
   Netlink deleter(0, NETLINK_NETFILTER);

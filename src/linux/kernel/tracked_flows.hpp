@@ -21,7 +21,8 @@ struct Servers {
   static constexpr size_t kMost = 16;
 
   std::map<Prefix, uint16_t> ports;
-  // They are several, and have all the connections that are open, or those of many phones.
+  std::set<Prefix> peers;  // of datagram flows, which can only be pinged; kMost too
+  // They are several, and with the peers have all the flows that are open, or else those of many phones.
   bool conclusive = false;
 };
 
@@ -34,9 +35,10 @@ inline Ipv4 stand_in_for(Ipv4 phone) { return {241U << 24 | (phone.value & 0xfff
 
 struct Unwanted {
   std::set<Ipv4> public_addresses;  // to which they are translated
-  std::set<Ipv4> phones;            // in both families
-  std::set<Ipv4> idle_phones;       // likewise, unless they have a live flow by then
-  std::optional<size_t> share;      // beyond which any phone's are
+  // In both families, but for the flows of that bpf::sender_tag().
+  std::map<Ipv4, std::optional<uint32_t>> phones;
+  std::set<Ipv4> idle_phones;   // unless they have a live flow by then
+  std::optional<size_t> share;  // beyond which any phone's are
 };
 
 // Has the kernel forget those connections. It walks them all, so it is not for the event loop. Throws if the

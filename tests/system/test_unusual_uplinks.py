@@ -1,4 +1,4 @@
-"""Providers and firewalls that a border should work with, and does not yet. Each case has its control."""
+"""Unusual providers and firewalls that a border works with."""
 
 import select
 import socket
@@ -7,7 +7,6 @@ import pytest
 
 from rig import GATEWAY, Network, Node, wait_for
 from rig.border import SERVER, add_border, add_internet
-from rig.open_bug import open_bug, the_bug
 from rig.providers import connect, seen_as
 from test_forgotten_connections import lose_power
 
@@ -27,10 +26,7 @@ def translate(node: Node, name: str, own4: str, own6: str, mapped4: str) -> None
     node.spawn("tayga", "tayga", "--config", config, "--nodetach")
 
 
-@pytest.mark.parametrize("inbound_from", [
-    pytest.param(["clat"], id="open"),
-    pytest.param(None, id="closed", marks=open_bug("the translator's IPv6 is dropped as unasked"))])
-def test_an_uplink_by_464xlat_carries_phones(net: Network, inbound_from: list[str] | None) -> None:
+def test_an_uplink_by_464xlat_carries_phones_and_opens_no_other_network(net: Network) -> None:
     provider = add_internet(net)
     border, lamp = add_border(net, provider, uplink_check=[SERVER]), net.router("lamp")
     net.link(border, lamp)
@@ -42,16 +38,25 @@ def test_an_uplink_by_464xlat_carries_phones(net: Network, inbound_from: list[st
     border.run("ip -batch -", stdin=f"address add 192.0.0.1 dev clat\nroute add {CLAT} dev clat\n"
                                     "route add default dev clat mtu 1260\n")
     border.wait_to_ping(SERVER)
-    border.settings.update(uplink="clat", inbound_from=inbound_from)
+    border.settings.update(uplink="clat")
     net.start(border, lamp)
     phone = net.phone("phone", lamp)
     phone.lease()
-    with the_bug():
-        wait_for("an answer", lambda: seen_as(provider, phone), 15)
+    wait_for("an answer", lambda: seen_as(provider, phone), 15)
+    lan = net.node("lan")
+    net.wire(border, "lan0", lan, "eth0")
+    inside = NAT64.replace("/96", "c000:2f0")  # so that the translator makes a packet for it
+    lan.run(f"ip address add {inside} peer fe80::9 dev eth0 nodad")
+    border.run(f"ip route add {inside} dev lan0")
+    wait_for("the firewall to follow", lambda: inside in border.run("nft list table inet tidemesh"))
+    with lan.socket(socket.AF_INET6, socket.SOCK_DGRAM) as far, phone.socket(kind=socket.SOCK_DGRAM) as near:
+        far.bind((inside, 0))
+        for _ in range(3):
+            near.sendto(b"knock", ("192.0.2.240", far.getsockname()[1]))
+            assert not select.select([far], [], [], 0.5)[0]
 
 
-@pytest.mark.parametrize("narrow_hop", [
-    "100.65.3.9", pytest.param(GATEWAY, marks=open_bug("Linux drops a packet from one of its own addresses"))])
+@pytest.mark.parametrize("narrow_hop", ["100.65.3.9", GATEWAY])
 def test_a_carriers_error_reaches_a_phone_from_any_address(net: Network, narrow_hop: str) -> None:
     carrier, far = add_internet(net), net.node("far")
     border, lamp = add_border(net, carrier), net.router("lamp")
@@ -70,8 +75,7 @@ def test_a_carriers_error_reaches_a_phone_from_any_address(net: Network, narrow_
     near, server = connect(far, FAR, phone)
     with near, server:
         near.sendall(bytes(10_000))
-        with the_bug():
-            assert select.select([server], [], [], 10)[0]
+        assert select.select([server], [], [], 10)[0]
 
 
 @pytest.mark.parametrize("rules", ["", DROP_INVALID], ids=["alone", "beside-openwrts"])

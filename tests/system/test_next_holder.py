@@ -1,0 +1,167 @@
+"""An address changes hands while its border has no daemon to hear of it."""
+
+import contextlib
+import socket
+import time
+from typing import Iterator
+
+import pytest
+
+from rig import Capture, Network, Phone, holds_for, wait_for
+from rig.border import POOL6, SERVER, SERVER6, add_border
+from rig.providers import DNS_QUERY, connect, family_of
+from test_beside_other_settings import ip
+from test_border_firewall import online_phone
+from test_errors_and_fragments import IP_MTU_DISCOVER, IP_PMTUDISC_OMIT
+from test_guards_fail_closed import district, heard
+from test_tracking import let_lease_end
+
+Pair = tuple[socket.socket, socket.socket]
+FAMILIES = [SERVER, SERVER6]
+
+
+@pytest.mark.long
+def test_a_next_holder_gets_its_own_answers_while_the_borders_daemon_is_stopped(net: Network) -> None:
+    server, border, lamp = district(net, lease_s=16)
+    first = online_phone(net, border, lamp)
+    near, far = connect(server, SERVER, first)
+    with near, far:
+        let_lease_end(first, border, lamp, 0.1)
+        second, other = net.phone("second", lamp), net.phone("other", lamp)
+        other.lease(renew=True)
+        border.stop()
+        second.claim(first.address, lamp)
+        assert second.lease(renew=True, wish=first.address) == first.address
+        other.wait_to_ping(SERVER)
+        second.wait_to_ping(SERVER, 5)
+
+
+class Rivals:
+    """A line of `border`, `lamp`, `middle` and `beyond`, whose last link is cut. A phone at `lamp` and one at
+    `beyond` have one address, and the border knows of the loser alone."""
+
+    def __init__(self, net: Network, borders: int = 1, last_mtu: int = 1500) -> None:
+        self.net = net
+        self.server, self.border, self.lamp = district(net)
+        middle, self.beyond = net.router("middle", ipv6=POOL6), net.router("beyond", True, ipv6=POOL6)
+        self.routers = [self.border, self.lamp, middle, self.beyond]
+        net.link(self.lamp, middle)
+        self.link = net.link(middle, self.beyond)
+        ip(middle, f"link set to-beyond mtu {last_mtu}")
+        ip(self.beyond, f"link set to-middle mtu {last_mtu}")
+        if borders == 2:
+            self.routers.append(add_border(net, self.server, "spare", 3, ipv6=POOL6, uplink_preference=50))
+            net.link(self.routers[-1], self.lamp)
+            ip(self.server, f"route replace {POOL6} via 2001:db8:ffff::1")
+        net.start(*self.routers)
+        self.link.cut()
+        wait_for("the split", lambda: self.lamp.number("routers") + self.beyond.number("routers")
+                 == len(self.routers))
+        self.winner, self.loser = net.phone("winner", self.beyond), net.phone("loser", self.lamp)
+        # Out of the owner's reach, which makes it the weaker.
+        self.loser.claim(self.winner.lease(renew=True), self.lamp)
+        assert self.loser.lease(wish=self.winner.address) == self.winner.address
+        self.loser.address6()
+        self.winner.address6()
+        for address in FAMILIES:
+            self.loser.wait_to_ping(address)
+
+    def merge_without_the_borders_daemon(self) -> None:
+        """A kernel with no daemon counts as live for 30 s."""
+        self.border.stop()
+        self.link.mend()
+        wait_for("the winner's route", lambda: any(
+            held["phone"] == self.winner.mac and held["holder"] and not held["location"]["here"]
+            for held in self.lamp.ctl("leases")))
+        time.sleep(2)  # by which the border's kernel misses its daemon
+
+    @contextlib.contextmanager
+    def flow(self, phone: Phone, address: str, own_port: int = 0, port: int = 0) -> Iterator[Pair]:
+        """Its first datagram has been answered."""
+        near, far = (each.socket(family_of(address), socket.SOCK_DGRAM) for each in [phone, self.server])
+        with near, far:
+            near.bind((phone.address6() if address == SERVER6 else phone.address, own_port))
+            far.bind((address, port))
+            near.connect(far.getsockname())
+
+            def is_answered() -> bool:
+                near.send(DNS_QUERY)
+                if not heard(far, 0.5):
+                    return False
+                far.connect(far.recvfrom(99)[1])
+                far.send(b"!")
+                return heard(near, 0.5) and near.recv(9) == b"!"
+
+            wait_for("an answer", is_answered, 5)
+            yield near, far
+
+
+def assert_carries(pairs: list[Pair], data: bytes) -> None:
+    for near, far in pairs:
+        far.send(data)
+        assert heard(near, 3) and near.recv(65536) == data, near
+
+
+@pytest.mark.parametrize("borders", [1, 2])
+def test_a_winner_is_served_by_a_stopped_border_and_keeps_its_flows_when_that_starts(
+        net: Network, borders: int) -> None:
+    rivals = Rivals(net, borders)
+    with contextlib.ExitStack() as stack:
+        def open_flows(phone: Phone, port: int) -> list[Pair]:
+            connections = [connect(rivals.server, address, phone) for address in FAMILIES]
+            for near, far in connections:
+                stack.enter_context(near)
+                stack.enter_context(far)
+            calls = [stack.enter_context(rivals.flow(phone, each, 4500, port)) for each in FAMILIES]
+            return connections + calls
+
+        def assert_only_the_winners_are_carried() -> None:
+            assert_carries(winners, b"news")
+            for _, far in losers:
+                with contextlib.suppress(ConnectionError):
+                    far.send(b"for the loser")
+            holds_for("nothing else arrives", lambda: not frames.received(b"for the loser"), 1)
+
+        losers = open_flows(rivals.loser, 4501)
+        rivals.merge_without_the_borders_daemon()
+        frames = Capture(rivals.winner)
+        winners = open_flows(rivals.winner, 4502)
+        for address in FAMILIES:
+            stack.enter_context(rivals.flow(rivals.winner, address, port=53))
+        assert_carries(winners[2:], bytes(3000))
+        assert_only_the_winners_are_carried()
+        rivals.border.start()
+        net.settle(*rivals.routers)
+        holds_for("they are idle", lambda: not any(heard(near) for near, _ in winners), 3)
+        assert_only_the_winners_are_carried()
+
+
+def test_a_winner_is_told_of_errors_by_a_stopped_border(net: Network) -> None:
+    rivals = Rivals(net)
+    rivals.merge_without_the_borders_daemon()
+    for address in FAMILIES:
+        with rivals.flow(rivals.winner, address) as (near, far):
+            far.close()
+            near.send(b"still there?")
+            assert heard(near, 3)
+            with pytest.raises(ConnectionRefusedError):
+                near.recv(9)
+
+
+@pytest.mark.parametrize("address, size", [(SERVER, 1400), (SERVER6, 1232)], ids=["split", "least-mtu"])
+def test_an_answer_keeps_its_phones_name_over_a_narrow_link(net: Network, address: str, size: int) -> None:
+    rivals = Rivals(net, last_mtu=1280)
+    other = net.phone("other", rivals.lamp)
+    other.lease(renew=True)
+    other.wait_to_ping(address)
+    with rivals.flow(rivals.loser, address) as (_, losers), rivals.flow(other, address) as (near, far):
+        rivals.merge_without_the_borders_daemon()
+        other.roam(rivals.beyond)
+        frames = Capture(rivals.winner)
+        for end in [losers, far]:
+            end.setsockopt(socket.IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_OMIT)
+        wait_for("a phone's own answer", lambda: far.send(bytes(size)) and heard(near, 0.5), 10)
+        assert len(near.recv(size + 1)) == size
+        losers.send((b"for the loser" * size)[:size])
+        holds_for("nothing arrives", lambda: not frames.received(b"for the loser"), 1)
+        assert rivals.beyond.number("guard_from_outside") != 0
