@@ -50,12 +50,19 @@ class Life {
   bool in_reach(Duration t) const { return timeline_.together(exit(), place(t), t, t); }
   bool works(Duration t) const { return in_reach(t) && timeline_.has_provider(exit(), t, t); }
 
-  // A border cannot be sure that its provider is dead, so the last way out keeps its connections.
-  bool last_resort(Duration t) const {
-    return in_reach(t) && !works(t) &&
-           std::ranges::none_of(all_routers(inquiry_.scenario), [&](RouterIndex other) {
-             return timeline_.has_provider(other, t, t) && timeline_.bound(other, exit(), t);
-           });
+  static bool is_tcp(const ConnectionEvent& event) { return event.host_port != kConnectionPort; }
+
+  // A border cannot be sure that its provider is dead, so the last way out keeps its connections, and the
+  // datagram flows that have moved to it.
+  bool last_resort(const ConnectionEvent& event, Duration t) const {
+    const auto keeps = [&](RouterIndex border) {
+      return (border == exit() || !is_tcp(event)) && inquiry_.scenario.routers[border].uplink &&
+             timeline_.together(border, place(t), t, t) && !timeline_.has_provider(border, t, t) &&
+             std::ranges::none_of(all_routers(inquiry_.scenario), [&](RouterIndex other) {
+               return timeline_.has_provider(other, t, t) && timeline_.bound(other, border, t);
+             });
+    };
+    return std::ranges::any_of(all_routers(inquiry_.scenario), keeps);
   }
 
   // The phone crossed a split and came back, before it was owed a packet there. Neither side can know of
@@ -134,20 +141,24 @@ class Life {
 
   // TCP's patience counts from its last progress, so an idle visit to its exit's side does not renew it.
   bool is_stuck(const ConnectionEvent& event) const {
-    const bool tcp = event.host_port != kConnectionPort;
-    if (!tcp || event.kind != Kind::ended || works(event.t)) return false;
+    // No router knows at once that an exit works again.
+    const bool works_again = works(event.t) && works(event.t - kReachLimit);
+    if (!is_tcp(event) || event.kind != Kind::ended || works_again) return false;
     return event.silence >= kExitPatience || has_only_idled(event);
   }
 
   // A keep-alive was answered on such a visit, of which no word has come to this side of the split.
   bool has_only_idled(const ConnectionEvent& event) const {
-    const Duration since = event.t - kExitPatience;
-    const auto is_progress = [&](const Delivery& delivery) {
-      return inquiry_.scenario.steps[delivery.step].phone == event.phone && delivery.bytes > 0 &&
-             since < delivery.t && delivery.t <= event.t;
-    };
-    return !in_reach(since) && !timeline_.ever_together(exit(), event.router, since, event.t) &&
-           std::ranges::none_of(inquiry_.record.deliveries, is_progress);
+    Duration progress = opening_->t;
+    for (const Delivery& delivery : inquiry_.record.deliveries) {
+      if (inquiry_.scenario.steps[delivery.step].phone == event.phone && delivery.bytes > 0 &&
+          delivery.t <= event.t)
+        progress = std::max(progress, delivery.t);
+    }
+    for (Duration t = event.t - kExitPatience; t >= progress; t -= kLook) {
+      if (!in_reach(t)) return !timeline_.ever_together(exit(), event.router, t, event.t);
+    }
+    return false;
   }
 
   void on_reset(const ConnectionEvent& event) {
@@ -169,8 +180,14 @@ class Life {
   // Nothing has happened since the last wait that lets a router begin to count again.
   bool same_wait(const ConnectionEvent& event) const {
     if (wait_ == nullptr || wait_->t - wait_->silence != event.t - event.silence) return false;
+    // Between two keep-alives the phone may have gone unreported to its exit, for all that a router knows.
+    const Ledger& ledger = inquiry_.ledger;
+    if (!is_tcp(event) && event.t - wait_->t > kReachLimit &&
+        ledger.stay_at(event.phone, wait_->t) == ledger.stay_at(event.phone, event.t))
+      return false;
     for (Duration t = wait_->t; t <= event.t; t += kLook) {
-      if (works(t) != works(event.t) || last_resort(t) || !timeline_.settled(place(t), t, t)) return false;
+      if (works(t) != works(event.t) || last_resort(event, t) || !timeline_.settled(place(t), t, t))
+        return false;
       if (!timeline_.together(place(t), place(std::min(t + kLook, event.t)), t, t)) return false;
     }
     return !address_doubted(event);
