@@ -15,6 +15,7 @@ constexpr Duration kMoment = 400ms;
 constexpr uint32_t kMostSyns = 5;
 // For a datagram flow whose exit works again.
 constexpr Duration kTimeToGoBack = 5s;
+constexpr Duration kLifeOfQuietFlow = 3min;
 
 // Judges one connection, from its events in order.
 class Life {
@@ -95,8 +96,10 @@ class Life {
     const Ledger& ledger = inquiry_.ledger;
     const PhoneIndex phone = opening_->phone;
     if (!ledger.cloned(phone, t)) return false;
+    // A border knows a datagram flow by its port alone.
+    const Duration memory = is_tcp(*opening_) ? timeline_.merge_limit(opening_->t) : kLifeOfQuietFlow;
     const auto meanwhile = [&](const Stay& stay) {
-      return stay.begin <= t && opening_->t - timeline_.merge_limit(opening_->t) < stay.end;
+      return stay.begin <= t && opening_->t - memory < stay.end;
     };
     for (PhoneIndex other = 0; other < inquiry_.scenario.phones.size(); ++other) {
       if (other != phone && ledger.identity(other) == ledger.identity(phone) &&

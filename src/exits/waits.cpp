@@ -42,7 +42,7 @@ bool is_after(uint32_t number, uint32_t other) { return static_cast<int32_t>(num
 bool continues(const Hint& here, const Hint& old) {
   if (!here.waited || !old.waited) return false;
   if (!here.ends || !old.ends) return old.idle - *here.waited < kShortestVisit;
-  return here.ends->acknowledged == old.ends->acknowledged && !is_after(here.ends->sent, old.ends->sent);
+  return here.ends->acknowledged == old.ends->acknowledged && !is_after(here.ends->sent, old.ends->sent + 1);
 }
 
 }  // namespace

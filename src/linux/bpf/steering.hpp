@@ -25,7 +25,8 @@ INLINE bool has_default_route(const Packet& packet) {
 
 INLINE bool is_after(__u32 number, __u32 other) { return static_cast<__s32>(number - other) > 0; }
 
-// Numbers that have moved on show that the connection has worked, if only at another router.
+// Numbers that have moved on show that the connection has worked, if only at another router. A keep-alive
+// is numbered one too low.
 INLINE void note_segment(__sk_buff* frame, const Packet& packet, Role role, Hint& hint) {
   TcpHeader tcp;
   if (packet.payload == 0 || !load(frame, packet.payload, tcp)) return;
@@ -40,7 +41,7 @@ INLINE void note_segment(__sk_buff* frame, const Packet& packet, Role role, Hint
     hint.sent = sent;
     hint.settled = sent - kWidestWindow;
     hint.finished *= role != Role::opening;
-  } else if (role == Role::closing || (acknowledged == hint.acknowledged && !is_after(sent, hint.sent))) {
+  } else if (role == Role::closing || (acknowledged == hint.acknowledged && !is_after(sent, hint.sent + 1))) {
     return;
   }
   hint.sent += is_after(sent, hint.sent) * (sent - hint.sent);
