@@ -79,6 +79,6 @@ if(TIDEMESH_STATIC)
     -static-libstdc++ -static-libgcc -Wl,--as-needed -Wl,-z,now -Wl,-z,pack-relative-relocs)
 endif()
 
-add_executable(tidemeshctl ctl/main.cpp ctl/signer.cpp ctl/tables.cpp ctl/updates.cpp)
+add_executable(tidemeshctl ctl/main.cpp ctl/report.cpp ctl/signer.cpp ctl/tables.cpp ctl/updates.cpp)
 target_include_directories(tidemeshctl SYSTEM PRIVATE ${CLI11_INCLUDE})
 target_link_libraries(tidemeshctl PRIVATE tidemesh_shell)

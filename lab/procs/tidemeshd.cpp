@@ -76,8 +76,11 @@ class Tidemeshd : public Daemon {
 
   std::optional<TableDump> dump() override {
     TableDump table{.router = site_.router};
-    ask({{"command", "status"}}, [&](const Json& line) {
+    ask({{"command", "status"}}, [&](Json line) {
+      line.emplace("roam_histogram", table.roams.counts);  // the baseline's daemon lacks these two
+      line.emplace("roam_sum_s", 0);
       const auto status = line.get<StatusView>();
+      table.roams = status.roams;
       table.ready = status.ready;
       table.routers = status.routers;
       table.live_leases = status.leases;

@@ -62,6 +62,26 @@ Json slowest_roams(const Scenario& scenario, std::vector<RoamGap> roams, bool ha
   return list;
 }
 
+// What `tidemeshctl report` would say, and how far that is from the probes. An error of 1 is the most that is
+// allowed: a quarter, or 10 ms.
+Json self_timed(const Scenario& scenario, const Record& record, const Samples& probed) {
+  RoamTimes all;
+  for (const TableDump& table : record.tables)
+    std::ranges::transform(all.counts, table.roams.counts, all.counts.begin(), std::plus());
+  Json json{{"samples", all.all()}, {"unconfirmed", all.counts.back()}};
+  for (const auto& [name, share] : {std::pair<std::string, double>("p50", 0.5), {"p99", 0.99}}) {
+    const std::optional<double> own = all.percentile_ms(share);
+    const std::optional<Duration> truth = probed.percentile(share);
+    json[name] = own ? Json(*own) : Json();
+    json[name + "_error"] =
+        own && truth ? Json(std::abs(*own - to_ms(*truth)) / std::max(to_ms(*truth) / 4, 10.0)) : Json();
+  }
+  const auto worst = std::ranges::max_element(record.tables, {},
+                                              [](const TableDump& table) { return table.roams.excess_ms(); });
+  json["worst_router"] = all.excess_ms() != 0 ? Json(scenario.routers[worst->router].id) : Json();
+  return json;
+}
+
 void add_service(Json& report, const Service& service) {
   report["all_handover_ms"] = json_of(service.all_handover);
   report["roam_lost"] = json_of(service.roam_lost);
@@ -154,6 +174,7 @@ Json report_of(const Scenario& scenario, const Record& record, const Verdict& ve
         {"checked", verdict.tallies[index].checked}, {"violations", verdict.tallies[index].violations}};
   }
   add_figures(report, scenario, verdict);
+  report["self_timed_ms"] = self_timed(scenario, record, verdict.service.all_handover);
   report["lightly_probed_roams"] = record.lightly_probed;
   report["address_sample"] = record.sample;
   if (record.lag) report["lag"] = {{"p99_ms", to_ms(record.lag->p99)}, {"max_ms", to_ms(record.lag->max)}};

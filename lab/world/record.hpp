@@ -191,6 +191,7 @@ struct TableDump {
   std::vector<LeaseView> leases;  // sampled
   std::vector<ConflictView> conflicts;
   std::vector<std::pair<std::string, uint64_t>> counters;
+  RoamTimes roams;
 };
 
 // Of one router. What the engine cannot measure is left out.

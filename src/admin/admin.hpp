@@ -56,6 +56,7 @@ class Admin final : Channels::Listener {
   // Sends a record to the router of the phone at that address, ahead of the other news.
   void rush(const records::Name& name, Ipv4 address);
 
+  const Context& context() const { return context_; }
   Health health() const;
   std::optional<Load> load() const;  // of a border
   // The router at the far end of a link, if it is a tidemesh neighbour that is up.

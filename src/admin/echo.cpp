@@ -33,9 +33,9 @@ Duration Echo::limit() const {
   return std::clamp<Duration>(kLimitPerRouter * mesh_.reachable(), kShortestLimit, kLongestLimit);
 }
 
-void Echo::ask(bool links, bool may_borrow, Duration limit, Done done) {
-  const auto number = static_cast<uint32_t>(context_.random.next());
-  Wave& wave = join({number, links}, std::nullopt);
+void Echo::ask(Question question, bool may_borrow, Duration limit, Done done) {
+  const uint32_t number = question.wave = context_.random.next();
+  Wave& wave = join(question, std::nullopt);
   wave.done = std::move(done);
   passages_.back().may_borrow = may_borrow;
   context_.after(wave.timer, limit, [this, number] { end(number); });
@@ -46,7 +46,7 @@ Echo::Wave& Echo::join(const Question& question, std::optional<NeighbourId> pare
   Wave& wave = waves_[question.wave];
   wave.parent = parent;
   passages_.push_back({question, context_.now, parent});
-  wave.rows = own_rows_(question.links);
+  wave.rows = own_rows_(question);
   for (const NeighbourId neighbour : channels_.neighbours()) {
     if (neighbour == parent) continue;
     wave.awaited.set(neighbour);
@@ -63,7 +63,8 @@ void Echo::on_message(NeighbourId from, const Question& question) {
     known->second.awaited.reset(from);
     return advance(number);
   }
-  if (known != waves_.end() || waves_.size() >= kMaxWaves || passage_of(number) != nullptr)
+  if (known != waves_.end() || waves_.size() >= kMaxWaves || passage_of(number) != nullptr ||
+      question.query.size() > kLongestQuery)
     return channels_.send(from, encode(Answer{.wave = number, .last = true}));
   context_.after(join(question, from).timer, kHurryAfter, [this, number] {
     Wave& wave = waves_.at(number);
@@ -121,8 +122,8 @@ Echo::Passage* Echo::passage_of(uint32_t number) {
 
 bool Echo::may_lend(const Passage& lender, const Passage& other) const {
   return &other != &lender && other.may_borrow && !other.lender && !other.lent_by &&
-         (lender.question.links || !other.question.links) && context_.now < other.came + limit() &&
-         (other.parent || waves_.contains(other.question.wave));
+         lender.question.query == other.question.query && (lender.question.links || !other.question.links) &&
+         context_.now < other.came + limit() && (other.parent || waves_.contains(other.question.wave));
 }
 
 // Each wave borrows once, and only from the first page on.

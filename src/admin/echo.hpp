@@ -18,11 +18,14 @@ class Echo {
   static constexpr size_t kMaxWaves = 128;             // at once; a router gives no rows to another
   static constexpr size_t kMaxRows = 8 * kMaxAnchors;  // held for all of them
 
+  static constexpr size_t kLongestQuery = 128;
+
   struct Question {
     static constexpr Topic kTopic = Topic::question;
     uint32_t wave = 0;
     bool links = false;
-    auto fields() { return std::tie(wave, links); }
+    std::string query;  // an inquiry's; empty in a survey
+    auto fields() { return std::tie(wave, links, query); }
   };
   struct Answer {
     static constexpr Topic kTopic = Topic::answer;
@@ -34,7 +37,7 @@ class Echo {
   };
   using Message = std::variant<Question, Answer>;
 
-  using OwnRows = std::function<std::vector<Buffer>(bool links)>;
+  using OwnRows = std::function<std::vector<Buffer>(const Question&)>;
   struct Result {
     std::vector<Buffer> rows;
     size_t bytes = 0;              // what the answers took of this router's links, headers included
@@ -48,7 +51,7 @@ class Echo {
   // Time enough for two waves over all the routers in reach.
   Duration limit() const;
   // Calls `done` when all have answered, or with what has come after `limit`.
-  void ask(bool links, bool may_borrow, Duration limit, Done done);
+  void ask(Question question, bool may_borrow, Duration limit, Done done);
 
   void on_neighbour_down(NeighbourId neighbour);
   void on_idle(NeighbourId neighbour);

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "admin/acquaintances.hpp"
-#include "admin/echo.hpp"
+#include "admin/inquiries.hpp"
 
 namespace tidemesh::admin {
 
@@ -43,6 +43,7 @@ class Survey {
   void on_next_hop_changed(Anchor anchor);
 
   Echo echo;
+  Inquiries inquiries;
 
  private:
   void begin(bool links, bool may_borrow);

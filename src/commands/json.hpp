@@ -48,6 +48,8 @@ void list(StatusView& status, auto&& field) {
   field("behind", status.behind);
   field("disk_error", status.disk_error);
   field("counters", status.counters);
+  field("roam_histogram", status.roams.counts);
+  field("roam_sum_s", status.roams.sum);
 }
 
 void list(NeighbourView& neighbour, auto&& field) {

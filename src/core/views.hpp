@@ -23,6 +23,7 @@ struct StatusView {
   size_t behind = 0;     // logs that a neighbour has more of
   std::string disk_error;
   Counters counters;
+  RoamTimes roams;
 
   // From most of the district. One that has long been alone has forgotten the rest.
   bool apart() const { return routers == 1 || 2 * routers <= known_routers; }

@@ -2,6 +2,7 @@
 
 #include "backup/restore.hpp"
 #include "commands/client.hpp"
+#include "ctl/report.hpp"
 #include "ctl/signer.hpp"
 #include "ctl/tables.hpp"
 #include "ctl/updates.hpp"
@@ -32,7 +33,7 @@ int print_answer(const Options& options, const std::vector<Json>& lines) {
   const std::string command = options.request["command"];
   const bool single = command == "status" || command == "metrics" || command == "history" ||
                       command == "switch" || command == "admit" || command == "unadmit" ||
-                      command == "captive";
+                      command == "captive" || command == "report";
   if (command == "topology") {
     fmt::print("{}\n", ctl::network_graph(lines).dump(options.json ? -1 : 2));
   } else if (options.json || command == "captive") {
@@ -118,6 +119,7 @@ int run(Options options) {
     options.json ? fmt::print("{}\n", line.dump()) : print_event(line);
     flush_output();
   });
+  if (command == "report") lines.assign(1, ctl::sum_report(lines));
   return print_answer(options, lines);
 }
 
@@ -150,6 +152,10 @@ void declare_commands(CLI::App& app, Json& request) {
   text(app.add_subcommand("forget", "Take a router that is not heard off this router's list"), "what",
        "Its id")
       ->required();
+  CLI::App* report =
+      app.add_subcommand("report", "The district's visitors, bytes and roams, and what is missing");
+  text(report, "what", "A day in UTC: today, yesterday (the default), or a date such as 2027-01-05");
+  text(report, "until", "A later day, to sum all from the first to that");
   app.add_subcommand("topology", "Routers and links, as a NetJSON NetworkGraph");
   text(app.add_subcommand("find", "Where a phone is, since when, and which borders it leaves by"), "what",
        "An IP or MAC address")

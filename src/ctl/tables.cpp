@@ -376,6 +376,54 @@ std::string format_found(const Json& lease) {
   return aligned(rows);
 }
 
+std::string bytes_text(double bytes) {
+  size_t unit = 0;
+  for (; bytes >= 999.5 && unit < 5; ++unit) bytes /= 1000;
+  return fmt::format("{:.3g} {}", bytes, std::array{"B", "kB", "MB", "GB", "TB", "PB"}[unit]);
+}
+
+std::string format_report(const Json& report) {
+  constexpr size_t kListed = 10;
+  const auto roams_of = [](const Json& roams) -> std::string {
+    const auto time = [&](const char* key) {
+      return roams[key].is_null() ? "unconfirmed" : cell(roams[key]) + " ms";
+    };
+    if (roams["count"] == 0) return "0";
+    return fmt::format("{}; p50 {}, p99 {}; {} over {} ms, {} over 2 s, {} unconfirmed", cell(roams["count"]),
+                       time("p50_ms"), time("p99_ms"), cell(roams["over_target"]), RoamTimes::kTargetMs,
+                       cell(roams["over_2s"]), cell(roams["unconfirmed"]));
+  };
+  const std::string first = report["first"];
+  std::vector<Row> rows{
+      {"day", first + (report["last"] == first ? "" : " to " + cell(report["last"])) + ", in UTC"},
+      {"routers", cell(report["routers"].size()) + " answered"},
+      {"visitors", cell(report["visitors"])},
+      {"bytes", bytes_text(report["bytes_down"]) + " down, " + bytes_text(report["bytes_up"]) + " up"},
+      {"roams", roams_of(report["roams"])}};
+  for (size_t listed = 0; const Json& router : report["routers"]) {
+    if (router["roams"]["excess_ms"] != 0 && listed++ < kListed)
+      rows.push_back({"worst", name_or_id(router, "name", "id") + ": " + roams_of(router["roams"])});
+  }
+  for (const auto& [why, words] : {std::pair("unheard", "not heard"),
+                                   {"silent", "did not answer"},
+                                   {"clock", "clock differs from this router's"},
+                                   {"unrecorded", "recorded only a part"}}) {
+    std::vector<Json> missing;
+    std::ranges::copy_if(report["missing"], std::back_inserter(missing),
+                         [why = why](const Json& each) { return each["why"] == why; });
+    std::ranges::stable_sort(missing, std::greater(), [](const Json& each) { return each["seconds"]; });
+    Row names;
+    for (const Json& each : std::span(missing).first(std::min(missing.size(), kListed))) {
+      names.push_back(name_or_id(each, "name", "id"));
+      if (const Json& seconds = each["seconds"]; !seconds.is_null())
+        names.back() += fmt::format(" ({} out)", span(std::abs(seconds.get<double>())));
+    }
+    if (missing.size() > kListed) names.push_back(fmt::format("and {} more", missing.size() - kListed));
+    if (!names.empty()) rows.push_back({"MISSING", fmt::format("{}: {}", words, fmt::join(names, ", "))});
+  }
+  return aligned(rows);
+}
+
 std::string format_update(const Json& progress) {
   if (progress.is_null()) return "No router in reach has heard of an update.\n";
   const int wave = progress.at("wave");
@@ -419,6 +467,7 @@ std::string format_answer(const std::string& command, const std::vector<Json>& l
         cell(lines.at(0).at("switching")), cell(lines.at(0).at("left_behind")), cell(lines.at(0).at("down")));
   }
   if (command == "update") return format_update(lines.at(0));
+  if (command == "report") return format_report(lines.at(0));
   if (command == "trace") return format_trace(lines);
   if (command != "find") return format_list(command, lines);
   std::string text;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "core/roam_meter.hpp"
+
 namespace tidemesh::shell {
 namespace {
 
@@ -17,12 +19,14 @@ class Exposition {
     text_ += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name_, help, type);
   }
 
-  void sample(const Json& value, std::initializer_list<std::pair<const char*, std::string>> labels = {}) {
+  void sample(const Json& value, std::initializer_list<std::pair<const char*, std::string>> labels = {},
+              std::string_view suffix = "") {
     std::string list;
     for (const auto& [label, text] : labels)
       list += fmt::format(R"({}{}="{}")", list.empty() ? '{' : ',', label, escaped(text));
     if (!list.empty()) list += '}';
-    text_ += fmt::format("{}{} {}\n", name_, list, value.is_boolean() ? (value ? "1" : "0") : value.dump());
+    text_ += fmt::format("{}{}{} {}\n", name_, suffix, list,
+                         value.is_boolean() ? (value ? "1" : "0") : value.dump());
   }
 
   void gauge(std::string_view name, std::string_view help, const Json& value) {
@@ -64,6 +68,24 @@ void add_traffic(const Json& neighbours, Exposition& out) {
   add("sent_bytes");
   out.family("link_dropped_bytes_total", "counter", "Those dropped because it had no room.");
   add("dropped_bytes");
+}
+
+void add_service(const Json& status, Exposition& out) {
+  out.family("roam_seconds", "histogram", "From a phone's arrival until its old router confirmed.");
+  uint64_t roams = 0;
+  size_t step = 0;
+  for (const Json& count : status["roam_histogram"]) {
+    const auto& steps = RoamTimes::kStepsMs;
+    out.sample(roams += count.get<uint64_t>(),
+               {{"le", step < steps.size() ? fmt::format("{}", steps[step++] / 1000.0) : "+Inf"}}, "_bucket");
+  }
+  out.sample(status["roam_sum_s"], {}, "_sum");
+  out.sample(roams, {}, "_count");
+  out.family("visitors_total", "counter", "Phones that got a lease here, and had none.");
+  out.sample(status["served"]["visitors"]);
+  out.family("access_bytes_total", "counter", "Bytes to and from phones here.");
+  for (const std::string way : {"down", "up"})
+    out.sample(status["served"]["bytes_" + way], {{"direction", way}});
 }
 
 }  // namespace
@@ -131,6 +153,7 @@ std::string format_metrics(const Json& status, const Json& neighbours) {
   for (const Json& each : neighbours)
     out.sample(each["cost"], {{"interface", each["at"]["name"]}, {"address", each["at"]["address"]}});
   add_traffic(neighbours, out);
+  add_service(status, out);
   out.family("events_total", "counter", "What has happened since the daemon started.");
   Json counters = status["counters"];
   for (const char* name : kCoreCounters) counters.emplace(name, 0);

@@ -44,6 +44,7 @@ OperatorCommands::OperatorCommands(const Config& config, const Hold& hold, Route
       id_(router.status().id),
       roster_(disk, config.state_dir, std::as_const(router).admin()),
       past_neighbours_(disk, os::kNeighboursFile.in(config.state_dir), admin().acquaintances),
+      bookkeeper_(disk, config.state_dir, admin().context(), config.interfaces.access),
       record_files_(disk, config.state_dir, admin().records),
       bans_(admin().records, std::move(enforce_ban)),
       admissions_(router, record_files_, config.garden.page,
@@ -58,6 +59,9 @@ OperatorCommands::OperatorCommands(const Config& config, const Hold& hold, Route
   };
   installation.on_met = [](const admin::Acquaintances::Entry& met) {
     os::log("neighbour {} is {}", to_string(met.id), met.name);
+  };
+  admin().survey.inquiries.answer = [this](const std::string& query) {
+    return query.starts_with(Period::kQuery) ? bookkeeper_.answer(query) : Buffer();
   };
   admin().membership.on_unspread = report_unspread;
   if (const std::vector<std::string> spent = spent_labels(config.state_dir); !spent.empty()) {
@@ -98,6 +102,7 @@ Time OperatorCommands::poll() {
   }
   roster_.poll(os::now());
   past_neighbours_.poll(os::now());
+  bookkeeper_.poll(os::now());
   if (std::exchange(turned_away_, state.border.turned_away()) != state.border.turned_away())
     os::log_line(turned_away_ ? too_many_borders() : "this border is no longer turned away");
   admissions_.poll();
@@ -145,6 +150,9 @@ void OperatorCommands::add_to_status(Json& status) {
   status["staged"] = hold.staged.label.empty() ? Json() : Json(hold.staged.label);
   status["state_dir"] = std::filesystem::absolute(config_.state_dir);
   status["settings_checksum"] = config_.checksum;
+  const Totals served = bookkeeper_.reading();
+  status["served"] = {
+      {"visitors", served.visitors}, {"bytes_down", served.bytes_down}, {"bytes_up", served.bytes_up}};
   status["bans"] = bans_.all().size();
   status["admissions"] = state.records.count(records::RecordSet::admissions);
   status["known_routers"] = roster_.known().size();
@@ -164,6 +172,7 @@ std::optional<Reply> OperatorCommands::on_request(const std::string& command, co
     throw std::invalid_argument("this router has been revoked, so give the order to another");
   if (command == "routers") return surveyed(false, [this] { return routers(); });
   if (command == "topology") return surveyed(true, [this] { return topology(); });
+  if (command == "report") return report(request);
   if (command == "trace") return trace(request.value("what", ""));
   if (command == "history") return history(request);
   if (command == "forget")
@@ -212,6 +221,22 @@ Reply OperatorCommands::ban(const Json& request) {
 Reply OperatorCommands::surveyed(bool links, std::function<Answer()> make) {
   return when([this, links, since = os::now()] { return admin().survey.refresh(since, links); },
               std::move(make));
+}
+
+Reply OperatorCommands::inquire(
+    const std::string& query, admin::Inquiries::Of whom,
+    std::function<Answer(const Roster::List&, const std::map<RouterId, Buffer>&)> make) {
+  const auto result = admin().survey.inquiries.ask(query, whom);
+  if (!result) return {failure("too many questions to the district are under way; ask again")};
+  return when(
+      [this, result, since = os::now()] { return admin().survey.refresh(since, false) && result->finished; },
+      [this, result, make = std::move(make)] { return make(*roster_.list(), result->answers); });
+}
+
+Reply OperatorCommands::report(const Json& request) {
+  const WallTime now = wall_now();
+  const Period period = Period::of(request, std::chrono::floor<std::chrono::days>(now));
+  return inquire(period.query(), admin::Inquiries::Of::all, std::bind_front(report_lines, period, now));
 }
 
 Reply OperatorCommands::with_names(const Reply& reply) {

@@ -4,7 +4,7 @@
 #include "commands/history_command.hpp"
 #include "commands/past_neighbours.hpp"
 #include "commands/replies.hpp"
-#include "commands/roster.hpp"
+#include "commands/report.hpp"
 #include "commands/trace_lines.hpp"
 #include "daemon/bans.hpp"
 #include "daemon/config.hpp"
@@ -31,6 +31,7 @@ class OperatorCommands {
   void save_all() {
     record_files_.save_all();
     past_neighbours_.hurry();
+    bookkeeper_.save();
   }
 
   // For an IPv4 address, IPv6 address or MAC address.
@@ -47,6 +48,10 @@ class OperatorCommands {
   // instead.
   Reply once_saved(Answer answer);
   Reply surveyed(bool links, std::function<Answer()> make);
+  // Puts the query to the district, and surveys it meanwhile.
+  Reply inquire(const std::string& query, admin::Inquiries::Of whom,
+                std::function<Answer(const Roster::List&, const std::map<RouterId, Buffer>&)> make);
+  Reply report(const Json& request);
   Answer routers();
   Answer topology();
   Reply trace(const std::string& what);
@@ -67,6 +72,7 @@ class OperatorCommands {
   const RouterId id_;
   Roster roster_;
   PastNeighbours past_neighbours_;
+  Bookkeeper bookkeeper_;
   RecordFiles record_files_;
   Bans bans_;
   AdmissionCommands admissions_;

@@ -124,7 +124,8 @@ StatusView Router::status() const {
           .conflicts = static_cast<size_t>(std::ranges::count(conflicts(), false, &ConflictView::settled)),
           .behind = parts.catch_up.behind(),
           .disk_error = parts.store.error(),
-          .counters = context.counters};
+          .counters = context.counters,
+          .roams = context.roams.times(context.now)};
 }
 
 std::vector<NeighbourView> Router::neighbours() const { return parts_->speaker.neighbours(); }

@@ -19,7 +19,7 @@ set(corpus ${PROJECT_BINARY_DIR}/corpus)
 add_test(NAME fuzz.seeds COMMAND fuzz_seeds ${corpus})
 set_tests_properties(fuzz.seeds PROPERTIES LABELS fuzz FIXTURES_SETUP corpus)
 
-foreach(name access detour history mesh neighbour_report records store update uplink_echo window)
+foreach(name access answers detour history mesh neighbour_report records store update uplink_echo window)
   add_executable(fuzz_${name} ${name}.cpp)
   target_link_libraries(fuzz_${name} PRIVATE fuzz_support)
   target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
@@ -41,6 +41,10 @@ target_sources(fuzz_history PRIVATE ${src}/history/files.cpp ${src}/history/sear
 add_test(NAME fuzz.history_seeds COMMAND ${CMAKE_COMMAND} -E copy_directory
   ${PROJECT_SOURCE_DIR}/tests/system/state_of_0.4.0/history ${corpus}/history)
 set_tests_properties(fuzz.history_seeds PROPERTIES LABELS fuzz FIXTURES_SETUP corpus DEPENDS fuzz.seeds)
+
+target_sources(fuzz_answers PRIVATE ${src}/history/daily_totals.cpp)
+add_test(NAME fuzz.answers_seeds COMMAND ${CMAKE_COMMAND} -E make_directory ${corpus}/answers)
+set_tests_properties(fuzz.answers_seeds PROPERTIES LABELS fuzz FIXTURES_SETUP corpus DEPENDS fuzz.seeds)
 
 target_sources(fuzz_neighbour_report PRIVATE ${src}/linux/neighbour_report.cpp ${src}/linux/hostapd_files.cpp
   ${src}/linux/io/log.cpp ${src}/linux/io/room.cpp ${src}/linux/io/system.cpp)

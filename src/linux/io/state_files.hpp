@@ -36,9 +36,11 @@ inline constexpr StateFile kForgottenFile{"forgotten", kRoutersFile.largest, kRo
 inline constexpr StateFile kKeysFile{"keys", 4096};
 inline constexpr StateFile kRadiosFile{"radios", 1 << 20};
 inline constexpr StateFile kSeqnosFile{"seqnos", 4096};
+// A backup may be another router's, whose totals a report would then have twice.
+inline constexpr StateFile kTotalsFile{"totals", 1 << 16};
 
 inline constexpr std::array kStateFiles{kIdentityFile, kLeasesFile,  kAdmissionsFile, kExpiringFile,
                                         kNoticesFile,  kRoutersFile, kNeighboursFile, kForgottenFile,
-                                        kKeysFile,     kRadiosFile,  kSeqnosFile};
+                                        kKeysFile,     kRadiosFile,  kSeqnosFile,     kTotalsFile};
 
 }  // namespace tidemesh::os

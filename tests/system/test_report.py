@@ -1,0 +1,158 @@
+"""`tidemeshctl report`: its totals are right, or it says what is missing."""
+
+import re
+import struct
+import time
+from datetime import date, timedelta
+from typing import Any
+
+import pytest
+
+from rig import BUILD, Network, Phone, Router, Transfer, wait_for
+
+CTL = BUILD / "tidemeshctl"
+DAY_S = 86_400
+
+
+def set_clocks(time_of_day_s: float, *routers: Router) -> date:
+    """For their next daemons, on a day long from now. Gives that day."""
+    day = 25_000
+    offset_ns = int((day * DAY_S + time_of_day_s - time.time()) * 1e9)
+    for router in routers:
+        (router.folder / "clock").write_bytes(struct.pack("qqqdq", 0, 0, offset_ns, 0, 0))
+        router.program = ["env", f"LD_PRELOAD={BUILD}/lab/libclocks.so",
+                          f"TIDEMESH_LAB_CLOCK={router.folder}/clock", BUILD / "tidemeshd"]
+    return date(1970, 1, 1) + timedelta(day)
+
+
+def missing(report: Any) -> dict[str, str]:
+    return {router["name"]: router["why"] for router in report["missing"]}
+
+
+def roams(report: Any) -> dict[str, int]:
+    return {router["name"]: router["roams"]["count"] for router in report["routers"]}
+
+
+def walk(phone: Phone, *routers: Router) -> None:
+    for router in routers:
+        before = sum(router.ctl("status")["roam_histogram"])
+        phone.roam(router)
+        wait_for(f"a roam to {router.name}", lambda: sum(router.ctl("status")["roam_histogram"]) > before)
+
+
+def arrive(net: Network, name: str, at: Router, *others: Router) -> Phone:
+    """Its kernel sends nothing unasked, so each roam is one of the test's."""
+    phone = net.phone(name, at)
+    phone.lease()
+    for router in others:
+        wait_for("its location", lambda: any(
+            lease["phone"] == phone.mac and lease["location"] for lease in router.ctl("leases")))
+    return phone
+
+
+def test_totals_are_right_through_a_restart_and_a_split(net: Network) -> None:
+    a, b, c = routers = net.line(3)
+    set_clocks(DAY_S / 2, *routers)
+    net.start(*routers)
+    server, phone = arrive(net, "server", a), arrive(net, "phone", b, *routers)
+    phone.lease()  # it is the same visitor
+    with Transfer(server, server.address, phone) as download:
+        wait_for("2 MB", lambda: download.received > 2e6)
+    walk(phone, c, b, c)
+
+    report = a.ctl("report", "today")
+    assert (report["visitors"], roams(report)) == (2, {"r0": 0, "r1": 1, "r2": 2})
+    assert all(download.received < report[way] < 1.2 * download.received for way in ["bytes_down", "bytes_up"])
+    assert {router["name"] for router in report["routers"] if router["bytes_down"] > 2e6} == {"r1"}
+    assert all(abs(router["seconds"] - DAY_S / 2) < 60 for router in report["missing"])
+    metrics = c.ctl("metrics")["text"]
+    assert 'tidemesh_roam_seconds_bucket{le="10"} 2\n' in metrics
+    assert "tidemesh_roam_seconds_count 2\n" in metrics
+    assert "tidemesh_visitors_total 1\n" in b.ctl("metrics")["text"]
+
+    c.stop()
+    c.start()
+    net.settle(*routers)
+    wait_for("the phone to be served again", lambda: c.hosts(phone.address))
+    assert roams(c.ctl("report", "today")) == roams(report)
+
+    net.links[1].cut()
+    wait_for("r2 to be missed", lambda: missing(a.ctl("report", "today"))["r2"] == "unheard")
+    assert roams(a.ctl("report", "today")) == {"r0": 0, "r1": 1}
+    assert re.search(r"MISSING +not heard: r2\n", a.run(CTL, "report", "today"))
+    net.links[1].mend()
+    wait_for("the whole again", lambda: roams(a.ctl("report", "today")) == roams(report))
+    assert a.ctl("report", "today")["visitors"] == 2
+
+
+def test_a_power_cut_keeps_yesterday_and_shows_as_a_gap_in_today(net: Network) -> None:
+    a, b = net.line(2)
+    set_clocks(DAY_S / 2, a, b)
+    net.start(a, b)
+    phone = arrive(net, "phone", a, b)
+    walk(phone, b)
+    for router in [a, b]:
+        router.stop()
+    yesterday = str(set_clocks(DAY_S - 5, a, b))
+    saved = (b.folder / "state/totals").read_bytes()
+    net.start(a, b)
+    wait_for("midnight's save", lambda: (b.folder / "state/totals").read_bytes() != saved)
+    wait_for("a new day", lambda: a.ctl("report")["first"] == yesterday)
+    before = a.ctl("report")
+    assert (before["visitors"], roams(before)) == (1, {"r0": 0, "r1": 1})
+    walk(phone, a, b)
+    assert roams(a.ctl("report", yesterday, "today")) == {"r0": 1, "r1": 2}
+
+    midnight = time.monotonic()
+    wait_for("3 s that the disk does not have", lambda: time.monotonic() > midnight + 3)
+    b.kill()
+    b.start()
+    net.settle(a, b)
+    after, today = a.ctl("report"), a.ctl("report", "today")
+    assert (after["visitors"], roams(after)) == (1, roams(before))
+    assert roams(today) == {"r0": 1, "r1": 0} and missing(today)["r1"] == "unrecorded"
+    assert "recorded only a part: r1 (" in a.run(CTL, "report", "today")
+
+
+def test_a_paused_router_comes_first_and_a_roam_off_a_dead_one_is_unconfirmed(net: Network) -> None:
+    a, b, c = routers = net.line(3)
+    set_clocks(DAY_S / 2, *routers)
+    net.start(*routers)
+    phone = arrive(net, "phone", a, *routers)
+    walk(phone, b)
+    with c.paused():
+        phone.roam(c)
+        time.sleep(2.1)
+    wait_for("the late roam", lambda: sum(c.ctl("status")["roam_histogram"]) == 1)
+    net.settle(*routers)
+    worst = a.ctl("report", "today")["routers"][0]
+    assert (worst["name"], worst["roams"]["over_2s"]) == ("r2", 1)
+    assert re.search(r"worst +r2: 1; .* 1 over 2 s", a.run(CTL, "report", "today"))
+
+    c.kill()
+    walk(phone, a)
+    assert a.ctl("status")["roam_histogram"][-1] == 1
+    assert b.ctl("report", "today")["roams"]["p99_ms"] is None
+
+
+def test_a_wrong_clock_and_a_damaged_file_are_not_passed_off_as_totals(net: Network) -> None:
+    a, b = net.line(2)
+    set_clocks(DAY_S / 2, a)
+    set_clocks(DAY_S / 4, b)
+    b.configure(name="pier \u202e7")
+    (b.folder / "state").mkdir()
+    (b.folder / "state/totals").write_text("not totals")
+    net.start(a, b)
+    assert "totals is damaged" in b.daemon.output()
+    assert re.search(r"clock differs from this router's: pier \?7 \([56]h", a.run(CTL, "report"))
+
+
+@pytest.mark.parametrize("words, cause", [
+    (["monday"], "is not today, yesterday or a date"), (["2027-02-30"], "is not today, yesterday or a date"),
+    (["2999-01-01"], "has not begun"), (["2001-01-01"], "routers keep 35 days"),
+    (["today", "yesterday"], "the second day is before the first")])
+def test_a_bad_day_is_refused(net: Network, words: list[str], cause: str) -> None:
+    router, _ = net.line(2)
+    router.start()
+    refusal = router.attempt(CTL, "report", *words)
+    assert refusal.returncode == 2 and cause in refusal.stderr
