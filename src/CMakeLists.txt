@@ -60,7 +60,7 @@ target_link_libraries(tidemesh_shell PUBLIC tidemesh_core ${KERNEL_LDFLAGS} Thre
 file(GLOB seldom_run CONFIGURE_DEPENDS admin/*.cpp backup/*.cpp commands/*.cpp daemon/*.cpp history/*.cpp ownership/*.cpp
   records/*.cpp store/*.cpp upgrade/*.cpp border/firewall*.cpp border/uplink*.cpp linux/kernel/interface*.cpp)
 set_source_files_properties(${seldom_run} leasing/store.cpp leasing/quorum.cpp leasing/witness.cpp linux/garden.cpp
-  linux/neighbour_report.cpp roaming/next_radios.cpp
+  linux/airwaves.cpp linux/neighbour_report.cpp roaming/next_radios.cpp
   linux/io/disk.cpp linux/io/nft.cpp linux/io/process.cpp linux/io/stream_server.cpp linux/kernel/access_ports.cpp
   linux/kernel/features.cpp linux/kernel/filters.cpp linux/kernel/links.cpp linux/kernel/networks.cpp
   linux/kernel/routing_tables.cpp linux/kernel/surroundings.cpp linux/kernel/sysctls.cpp linux/kernel/undo.cpp

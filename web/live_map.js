@@ -11,10 +11,13 @@ const STATES = ["clear", "full", "overloaded"];
 const FULL_AS_LOSS = 0.37;
 const OVERLOADED_AS_LOSS = 0.7;
 const IN_A_ROW = 80;
+const MOST_STREET_POINTS = 200000;
 
 let nodes = [];
 let frame = null;
 let trail = [];
+let streets = [];  // lines of [longitude, latitude]
+let inMetres = null;
 
 // The answer is that of the control socket: one object a line, and then an end.
 async function ask(path) {
@@ -30,14 +33,14 @@ const isUnheard = (node) => node.properties.state === "unheard";
 const phonesAt = (node) => node.properties.phones ?? 0;
 const mark = (value) => String.fromCharCode(FIRST_LEVEL + value);
 
-function troubleOf({ properties: { state, since, ready, disk, faults, uplink_state: uplink, shares_id: sharesId } }) {
+function troubleOf({ properties: { state, since, ready, disk, faults, fault_texts: texts, uplink_state: uplink, shares_id: sharesId } }) {
   if (state === "unheard") return since ? `not heard since ${new Date(since).toLocaleString()}` : "not heard";
   if (ready === null) return "did not answer";
-  if (disk !== "ok") return "its disk is failing";
-  if (uplink === "down" || uplink === "doubtful") return `uplink is ${uplink}`;
-  if (sharesId) return "has another router's id";
-  if (faults) return `its status lists ${counted(faults, "fault")}`;
-  return ready ? "" : "catching up";
+  return [
+    disk !== "ok" && "its disk is failing", (uplink === "down" || uplink === "doubtful") && `uplink is ${uplink}`,
+    sharesId && "has another router's id", ...texts, faults > texts.length && counted(faults - texts.length, "more fault"),
+    !ready && "catching up",
+  ].filter(Boolean).join("; ");
 }
 
 const rate = (kbps) => (kbps < 1000 ? `${number(kbps)} kbit/s` : `${number(kbps / 1000, 1)} Mbit/s`);
@@ -67,6 +70,14 @@ function levelOf(link) {
 function heldBack(what, hops) {
   const hop = hops.find((each) => each.holds_back);
   return hop ? ` What it ${what} is held back from ${hop.name} to ${hop.next_name ?? hop.next}: ${trafficOf(hop.traffic)}.` : "";
+}
+
+function radioOf({ radio }) {
+  const figures = radio && [
+    radio.signal_dbm !== null && `${radio.signal_dbm} dBm`, radio.retries !== null && `${percent(radio.retries)} retries`,
+    radio.lost !== null && `${percent(radio.lost)} lost`,
+  ];
+  return radio ? ` Its radio link is ${radio.poor ? "poor" : "fair"}: ${figures.filter(Boolean).join(", ")}.` : "";
 }
 
 function exitsOf({ exits, way_out: wayOut }) {
@@ -111,9 +122,11 @@ function layOut(pairs) {
     around[b].push(a);
   }
   const placed = [...nodes.keys()].filter((index) => nodes[index].properties.location);
+  inMetres = null;
   if (!placed.length) return inColumns(around);
   const narrowing = Math.cos((nodes[placed[0]].properties.location.lat * Math.PI) / 180);
-  const points = nodes.map(({ properties: { location } }) => location && [location.lng * 111320 * narrowing, location.lat * 111320]);
+  inMetres = ([lng, lat]) => [lng * 111320 * narrowing, lat * 111320];
+  const points = nodes.map(({ properties: { location } }) => location && inMetres([location.lng, location.lat]));
   for (const [next, from] of spread(placed, around)) {
     points[next] = [points[from][0] + 30 * Math.cos(next), points[from][1] + 30 * Math.sin(next)];
   }
@@ -125,6 +138,30 @@ function layOut(pairs) {
   return points.map((point) => point ?? below(count++));
 }
 
+// The outlines and lines in any GeoJSON object.
+function linesIn(part) {
+  if (Array.isArray(part) && typeof part[0]?.[0] === "number") return [part.map(([lng, lat]) => [lng, lat])];
+  if (Array.isArray(part)) return part.flatMap(linesIn);
+  return part?.type ? linesIn(part.features ?? part.geometries ?? part.geometry ?? part.coordinates) : [];
+}
+
+// Gives what to say.
+async function takeStreets(file) {
+  const lines = linesIn(JSON.parse(await file.text()));
+  const points = lines.flat();
+  if (points.length > MOST_STREET_POINTS) throw new Error(`it has over ${number(MOST_STREET_POINTS)} points`);
+  if (!points.length) throw new Error("it has no lines or polygons");
+  if (!points.every(([lng, lat]) => Math.abs(lng) <= 180 && Math.abs(lat) <= 90)) throw new Error("it is not in degrees");
+  streets = lines;
+  draw();
+  try {
+    localStorage.streets = JSON.stringify(lines);
+  } catch {
+    return `${file.name} is too large for this browser to remember.`;
+  }
+  return inMetres ? `${file.name}: ${counted(lines.length, "line")}.` : "No router has a position, so streets cannot be drawn.";
+}
+
 function list(id, texts) {
   byId(id).replaceChildren(...(texts.length ? texts : ["None"]).map((text) => element("li", "", text)));
 }
@@ -132,6 +169,7 @@ function list(id, texts) {
 function draw() {
   if (!frame) return;
   const places = trail.map((id) => nodes.findIndex((node) => node.id === id));
+  map.streets = inMetres ? streets.map((line) => line.map(inMetres)) : [];
   map.show(frame, "loss", places.filter((place) => place >= 0));
   byId("stretch").textContent = map.stretch > 1.05 ? `height drawn \u00d7${number(map.stretch, 1)}` : "";
 }
@@ -146,7 +184,7 @@ function show(lines) {
   const places = new Map(nodes.map((node, index) => [node.id, index]));
   const pairs = links.map((link) => [places.get(link.source), places.get(link.target)]);
   const crowds = nodes.map(phonesAt);
-  map.place(layOut(pairs).map(([x, y], index) => ({ x, y, uplink: nodes[index].properties.uplink })), pairs, Math.max(...crowds));
+  map.place(layOut(pairs).map(([x, y], index) => ({ x, y, label: nodes[index].label, uplink: nodes[index].properties.uplink })), pairs, Math.max(...crowds));
   frame = {
     crowds,
     routers: nodes.map((node) => (isUnheard(node) ? DOWN : mark(0))).join(""),
@@ -203,13 +241,17 @@ async function follow() {
 // Gives the routers to mark, and what to say.
 async function search(what) {
   const router = nodes.find((node) => [node.label.toLowerCase(), node.id].includes(what.toLowerCase()));
-  if (router) return [[router.id], describe(nodes.indexOf(router))];
+  if (router) {
+    const text = describe(nodes.indexOf(router));
+    const [{ cause }] = await ask(`show?${router.id}`);
+    return [[router.id], cause ? `${text}. The likeliest cause of bad service: ${cause.detail}.` : text];
+  }
   if (!/^[0-9a-f:.-]+$/i.test(what)) return [[], `No router is called ${what}.`];
   const hops = await ask(`trace?${what}`);
   const last = hops.at(-1);
   if (!last) return [[], `No lease is known for ${what}.`];
   const [phone, place] = [`${last.address} (${last.phone})`, last.name ?? last.id];
-  const text = last.outcome === "delivers" ? `${phone} is at ${place}, ${counted(last.hop, "hop")} from here.${exitsOf(last)}`
+  const text = last.outcome === "delivers" ? `${phone} is at ${place}, ${counted(last.hop, "hop")} from here.${radioOf(last)}${exitsOf(last)}`
       + heldBack("sends", last.way_out) + heldBack("receives", last.way_back)
     : `The trace to ${phone} ends at ${place}: ${last.outcome.replace("_", " ")}.`;
   return [(last.way_back?.length ? last.way_back : hops).map((hop) => hop.id), text];
@@ -232,6 +274,15 @@ byId("search").addEventListener("submit", async (event) => {
   draw();
   map.revealTrail();
 });
+byId("choose-streets").addEventListener("click", () => byId("streets").click());
+byId("streets").addEventListener("change", async ({ target: { files: [file] } }) => {
+  if (file) byId("found").textContent = await takeStreets(file).catch((error) => `${file.name} cannot be drawn: ${error.message}.`);
+});
+try {
+  streets = JSON.parse(localStorage.streets ?? "[]");
+} catch {
+  // This browser allows no storage.
+}
 addEventListener("resize", draw);
 byId("zoom-in").addEventListener("click", () => {
   map.zoomBy(2);

@@ -4,6 +4,7 @@ const FRAGMENT_COLOURS = [colour("router"), "#c3a6ff", "#8fe388", "#ffe9a8", "#f
 const LOAD_COLOURS = [[36, 67, 94], [47, 159, 174], [242, 209, 91], [255, 138, 61]];
 const MAP_MARGIN = 22;
 const MOST_STRETCH = 3;
+const LABEL_ROOM = 24;
 
 function loadColour(linkLevel) {
   const halfRate = LEVELS * Math.SQRT1_2;
@@ -20,14 +21,14 @@ function positions(routers) {
 }
 
 class DistrictMap {
-  // `describe` gives the text for the router under the pointer.
+  // `describe` gives the text for the router under the pointer. `streets` are lines of positions.
   constructor(canvas, tip, describe) {
-    Object.assign(this, { canvas, tip, describe, zoom: 1, pan: [0, 0], points: [] });
+    Object.assign(this, { canvas, tip, describe, zoom: 1, pan: [0, 0], points: [], streets: [] });
     canvas.addEventListener("pointermove", (event) => this.pointerMoved(event));
     canvas.addEventListener("pointerleave", () => (tip.hidden = true));
   }
 
-  // Routers have x, y and uplink. A link is a pair of places in that list.
+  // Routers have x, y and uplink, and may have a label. A link is a pair of places in that list.
   place(routers, links, mostPhones) {
     Object.assign(this, { routers, links, positions: positions(routers), mostPhones: Math.max(1, mostPhones) });
     this.low = [0, 1].map((axis) => Math.min(...this.positions.map((point) => point[axis])));
@@ -71,9 +72,9 @@ class DistrictMap {
     const across = Math.min(...fit) * this.zoom;
     this.stretch = this.span[1] ? clamp(fit[1] / fit[0], 1, MOST_STRETCH) : 1;
     const scale = [across, -across * this.stretch];
-    this.points = this.positions.map((point) =>
-      point.map((value, axis) =>
-        (value - this.low[axis] - this.span[axis] / 2) * scale[axis] + size[axis] / 2 + this.pan[axis]));
+    this.onScreen = (point) => point.map((value, axis) =>
+      (value - this.low[axis] - this.span[axis] / 2) * scale[axis] + size[axis] / 2 + this.pan[axis]);
+    this.points = this.positions.map(this.onScreen);
     const spacing = Math.sqrt((size[0] * size[1]) / this.points.length) * this.zoom;
     this.radius = clamp(spacing * 0.3, 4, 15);
   }
@@ -87,6 +88,7 @@ class DistrictMap {
     if (!this.frame) return;
     this.project();
     const pen = freshPen(this.canvas);
+    for (const line of this.streets) strokeLines(pen, [line.map(this.onScreen)], colour("street"), 2);
     this.drawLinks(pen);
     this.routers.forEach((_, index) => this.drawRouter(pen, index));
     Object.assign(pen, { strokeStyle: colour("conflict"), lineWidth: 2 });
@@ -95,6 +97,28 @@ class DistrictMap {
       pen.stroke();
     }
     this.drawTrail(pen);
+    this.drawLabels(pen);
+  }
+
+  // As many as cover no other. Those of the trail's end and of routers in trouble come first, and then the largest crowds'.
+  drawLabels(pen) {
+    const all = [...this.routers.keys()];
+    const urgent = [...this.trail.slice(-1), ...all.filter((index) => this.frame.routers[index] === DOWN), ...this.frame.conflicts];
+    const boxes = [];
+    this.labelled = [];
+    Object.assign(pen, { fillStyle: colour("label"), strokeStyle: colour("night"), lineWidth: 3 });
+    for (const index of new Set([...urgent, ...all.sort((a, b) => this.frame.crowds[b] - this.frame.crowds[a])])) {
+      const [{ label }, [x, y]] = [this.routers[index], this.points[index]];
+      if (!label || x < 0 || y < 0 || x > this.canvas.clientWidth || y > this.canvas.clientHeight) continue;
+      const { width } = pen.measureText(label);
+      const [left, top] = [clamp(x - width / 2, 0, this.canvas.clientWidth - width), y + this.radius + 4];
+      const room = urgent.includes(index) ? 0 : LABEL_ROOM;
+      if (boxes.some(([l, t, w]) => left < l + w + room && l < left + width + room && Math.abs(t - top) < 12 + room)) continue;
+      boxes.push([left, top, width]);
+      this.labelled.push(label);
+      pen.strokeText(label, left, top + 9);
+      pen.fillText(label, left, top + 9);
+    }
   }
 
   // The busiest go on top. A stroke for each link is quicker than one long path for each colour.

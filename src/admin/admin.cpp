@@ -104,7 +104,8 @@ Health Admin::health() const {
                 .exit = borders.best(true),
                 .load = load(),
                 .update = installation.update(),
-                .faults = installation.faults()};
+                .fault_texts = installation.faults()};
+  health.faults = health.fault_texts.size();
   std::ranges::transform(context_.settings.keys, std::back_inserter(health.keys), fingerprint);
   if (const std::optional<PublicKey> key = installation.public_key(); key && context_.settings.operator_key) {
     const auto member = find_member(records, context_.id.hardware());
@@ -127,8 +128,11 @@ Tracer::Step Admin::step_to_phone(Ipv4 address, bool v4) const {
   const std::optional<LocationView> location = leases.empty() ? std::nullopt : leases.front().location;
   if (!location) return step_on_credit(address);
   if (!location->here) return {Hop::Outcome::no_route, location->router.hardware(), location->via};
-  if (!delivers(address)) return {Hop::Outcome::phone_gone};
-  Tracer::Step step{.outcome = Hop::Outcome::delivers, .exits = exits_of(address)};
+  const std::optional<Mac> phone = served_at(address);
+  if (!phone) return {Hop::Outcome::phone_gone};
+  Tracer::Step step{.outcome = Hop::Outcome::delivers,
+                    .exits = exits_of(address),
+                    .reception = installation.reception(*phone)};
   const ExitPlan* plan = views.plan_of(address);
   if (const auto used = exits_of(address, v4);
       plan != nullptr && !plan->at(v4 ? 1 : 0).alone && !used.empty())
@@ -196,11 +200,11 @@ std::vector<ExitUse> Admin::exits_of(Ipv4 address, std::optional<bool> only_v4) 
 }
 
 // A location stays where a phone was last seen, so it does not show that the phone is still there.
-bool Admin::delivers(Ipv4 address) const {
-  const auto hosted = [&](const LeaseView& lease) {
-    return lease.holder && views.hosts(lease.phone, address);
-  };
-  return installation.access_up() && std::ranges::any_of(views.leases(address), hosted);
+std::optional<Mac> Admin::served_at(Ipv4 address) const {
+  for (const LeaseView& lease : views.leases(address)) {
+    if (lease.holder && views.hosts(lease.phone, address) && installation.access_up()) return lease.phone;
+  }
+  return std::nullopt;
 }
 
 std::optional<RouterId> Admin::router_at(const NextHop& hop) const {

@@ -38,7 +38,8 @@ class Admin final : Channels::Listener {
     std::function<bool()> disk_failing = [] { return false; };  // for a file other than the leases'
     std::function<void(const Acquaintances::Entry&)> on_met = [](const Acquaintances::Entry&) {};
     std::function<std::pair<uint32_t, uint32_t>()> uplink_kbps = [] { return std::pair(0U, 0U); };  // in, out
-    std::function<uint32_t()> faults = [] { return 0U; };
+    std::function<std::vector<std::string>()> faults = [] { return std::vector<std::string>(); };
+    std::function<std::optional<Reception>(Mac)> reception = [](Mac) { return std::nullopt; };
     std::function<Staged()> staged = [] { return Staged(); };
     std::function<std::optional<UpdateState>()> update = [] { return std::nullopt; };
   };
@@ -74,7 +75,7 @@ class Admin final : Channels::Listener {
   Tracer::Step step_out(const Tracer::Probe& probe) const;
   std::vector<ExitUse> exits_of(Ipv4 address, std::optional<bool> only_v4 = std::nullopt) const;
   std::optional<NeighbourId> neighbour_at(const NextHop& hop) const;
-  bool delivers(Ipv4 address) const;
+  std::optional<Mac> served_at(Ipv4 address) const;
 
   Context& context_;
   const babel::Speaker& speaker_;

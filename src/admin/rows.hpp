@@ -41,6 +41,7 @@ struct Health {
   std::optional<UpdateState> update;
   std::optional<std::string> public_key;  // empty once it is enrolled
   uint32_t faults = 0;                    // as many as its `status` lists
+  std::vector<std::string> fault_texts;   // these travel in rows of their own
   // These lie in the middle of a row, so a later release adds its own at the row's end instead.
   auto fields() {
     return std::tie(version, keys, staged, ready, disk_failing, uplink, phones, exit, load, update,
@@ -63,6 +64,9 @@ struct Link {
 struct Row {
   // A router with more sends the rest in further rows, which have no health.
   static constexpr size_t kMostLinks = 18;
+  // So do the texts of its first few faults.
+  static constexpr size_t kMostFaults = 4;
+  static constexpr size_t kLongestFault = 200;
 
   uint32_t hardware = 0;  // as RouterId::hardware
   std::string name;
@@ -71,7 +75,8 @@ struct Row {
   uint32_t seconds = 0;          // since it started, or was lost
   std::vector<Link> links;
   bool guessed = false;  // the neighbour did not see the loss, and gives its own start
-  auto fields() { return std::tie(position, guessed, health, name, links); }  // after the two numbers
+  std::string fault;
+  auto fields() { return std::tie(position, guessed, health, fault, name, links); }  // after the two numbers
 };
 
 Buffer encode_row(const Row& row);

@@ -73,6 +73,7 @@ void Tracer::follow(Probe probe) {
          step.toward,
          0,
          step.exits};
+  hop.reception = step.reception;
   for (const NeighbourId neighbour : channels_.neighbours()) {
     if (speaker_.next_hop(neighbour) != step.via) continue;
     hop.outcome = forwards;

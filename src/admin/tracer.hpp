@@ -1,6 +1,7 @@
 #pragma once
 
 #include "admin/channels.hpp"
+#include "admin/reception.hpp"
 
 namespace tidemesh::admin {
 
@@ -36,7 +37,8 @@ struct Hop {
   uint16_t cost = 0;           // of that link
   std::vector<ExitUse> exits;  // if it delivers; the busiest first
   mesh::LinkLoad load;         // of the link that it forwards by
-  auto fields() { return std::tie(hardware, name, outcome, next, cost, exits, load); }
+  std::optional<Reception> reception;  // if it delivers
+  auto fields() { return std::tie(hardware, name, outcome, next, cost, exits, load, reception); }
 };
 
 // From the router that asks to the phone, from there to the phone's busiest exit, and back to the phone.
@@ -98,6 +100,7 @@ class Tracer {
     std::vector<ExitUse> exits;
     std::optional<ExitId> wraps_for;  // most packets of the phone that it delivers to
     std::optional<Mac> guest;
+    std::optional<Reception> reception;
   };
 
   Tracer(Context& context, const babel::Speaker& speaker, const mesh::Mesh& mesh, Channels& channels,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "admin/reception.hpp"
 #include "commands/json.hpp"
 #include "mesh/load_meter.hpp"
 
@@ -12,6 +13,16 @@ inline Json link_load_line(const mesh::LinkLoad& load) {
           {"load", load.percent / 100.0},
           {"wait_ms", load.wait_ms},
           {"dropped", load.dropped_permille / 1000.0}};
+}
+
+inline Json reception_line(const admin::Reception& reception) {
+  const auto share = [](std::optional<uint16_t> percent) {
+    return percent ? Json(*percent / 100.0) : Json();
+  };
+  return {{"signal_dbm", reception.minus_dbm ? Json(-*reception.minus_dbm) : Json()},
+          {"retries", share(reception.retries)},
+          {"lost", share(reception.lost)},
+          {"quiet_s", reception.quiet_s}};
 }
 
 // With the totals.

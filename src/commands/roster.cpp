@@ -1,6 +1,7 @@
 #include "commands/roster.hpp"
 
-#include <charconv>
+#include <strings.h>
+
 #include <cmath>
 
 #include "commands/link_load_line.hpp"
@@ -45,6 +46,10 @@ Json traffic_from_peer(uint32_t hardware, const admin::Link& link, const Roster:
 }  // namespace
 
 std::string short_id(uint32_t hardware) { return fmt::format("{:06x}", hardware); }
+
+bool is_id(const std::string& word, uint32_t hardware) {
+  return word.size() == short_id(0).size() && strcasecmp(word.c_str(), short_id(hardware).c_str()) == 0;
+}
 
 Roster::Roster(os::Disk& disk, const std::string& state_dir, const admin::Admin& admin)
     : file_(disk, os::kRoutersFile.in(state_dir)),
@@ -96,15 +101,23 @@ void Roster::review_forgotten() {
   if (std::erase_if(forgotten_, over) != 0) forgotten_file_.save(forgotten_);
 }
 
-os::Disk::Receipt Roster::forget(const std::string& id) {
-  uint32_t hardware = 0;
-  if (id.size() != short_id(0).size() ||
-      std::from_chars(id.data(), &id[id.size()], hardware, 16).ptr != &id[id.size()])
-    throw std::invalid_argument(fmt::format(R"("{}" is not a router's id, such as 0a1b2c)", id));
-  if (admin_.survey.routed().contains(hardware))
-    throw std::invalid_argument(fmt::format("router {} is in reach, so it cannot be forgotten", id));
-  if (!forgotten_.contains(hardware) && !known().contains(hardware))
-    throw std::invalid_argument(fmt::format("this router does not know router {}", id));
+// A router that has been replaced shares its name with one that is in reach.
+os::Disk::Receipt Roster::forget(const std::string& word, const std::string& own_name) {
+  std::set<uint32_t> named = known();
+  for (const auto& [hardware, when] : forgotten_) named.insert(hardware);
+  std::erase_if(named, [&](uint32_t each) {
+    return !is_id(word, each) && (forgotten_.contains(each) || name_of(each) != word);
+  });
+  if (named.empty() && word != own_name)
+    throw std::invalid_argument(
+        fmt::format(R"(this router does not know a router with the name or id "{}")", word));
+  for (const uint32_t hardware : admin_.survey.routed()) named.erase(hardware);
+  if (named.empty())
+    throw std::invalid_argument(fmt::format("router {} is in reach, so it cannot be forgotten", word));
+  if (named.size() > 1)
+    throw std::invalid_argument(
+        fmt::format(R"({} routers that are not heard are called "{}"; give an id)", named.size(), word));
+  const uint32_t hardware = *named.begin();
   if (forgotten_.size() >= kMaxAnchors) forgotten_.erase(forgotten_.begin());
   forgotten_[hardware].down_since = wall_now();
   return forgotten_file_.save(forgotten_);
@@ -137,7 +150,7 @@ void Roster::absorb(const admin::DistrictView& view) {
 void Roster::note_losses(const admin::DistrictView& view, const std::set<uint32_t>& up) {
   std::map<uint32_t, Time> losses;
   for (const Row& row : view.rows) {
-    if (up.contains(row.hardware)) continue;
+    if (up.contains(row.hardware) || !row.fault.empty()) continue;
     RouterFile::Entry& known = memory_[row.hardware];
     known.name = row.name;
     known.position = row.position;
@@ -167,7 +180,9 @@ std::shared_ptr<const Roster::List> Roster::list() {
   auto list = std::make_shared<List>(List{.asked = in_seconds(wall_time_of(view.asked))});
   std::map<uint32_t, size_t> answers;
   std::map<uint32_t, std::vector<admin::Link>> other_links;
+  std::map<uint32_t, std::set<std::string>> faults;
   for (const Row& row : view.rows) {
+    if (!row.fault.empty()) faults[row.hardware].insert(row.fault);
     if (row.health) ++answers[row.hardware];
     if (!row.health) std::ranges::copy(row.links, std::back_inserter(other_links[row.hardware]));
   }
@@ -175,6 +190,8 @@ std::shared_ptr<const Roster::List> Roster::list() {
     if (!row.health) continue;
     list->entries.push_back(
         {row, true, list->asked - Seconds(row.seconds), list->asked, answers[row.hardware] > 1});
+    if (const auto found = faults.find(row.hardware); found != faults.end())
+      list->entries.back().row.health.value().fault_texts.assign(found->second.begin(), found->second.end());
     if (row.health->load) list->border_names[row.hardware] = row.name;
     if (row.links.size() == Row::kMostLinks)
       std::ranges::copy(other_links[row.hardware], std::back_inserter(list->entries.back().row.links));
@@ -261,7 +278,7 @@ Json router_line(const Roster::Entry& entry, const Roster::List& list,
             {"address", management ? Json(admin::management_address(*management, row.hardware)) : Json()},
             {"shares_id", entry.shares_id}};
   for (const char* key : {"version", "keys", "staged", "ready", "phones", "disk", "uplink", "carries", "exit",
-                          "exit_name", "update", "enrolled", "public_key", "faults"})
+                          "exit_name", "update", "enrolled", "public_key", "faults", "fault_texts"})
     line[key] = nullptr;
   if (!row.health) return line;
   const admin::Health& health = *row.health;
@@ -273,6 +290,7 @@ Json router_line(const Roster::Entry& entry, const Roster::List& list,
   line["phones"] = health.phones;
   line["disk"] = health.disk_failing ? "failing" : "ok";
   line["faults"] = health.faults;
+  line["fault_texts"] = health.fault_texts;
   line["uplink"] = uplink_word(health.uplink);
   line["carries"] = load_line(health.load);
   if (health.update) line["update"] = update_line(*health.update);
@@ -289,6 +307,18 @@ Json uplink_word(admin::UplinkRole role) {
   constexpr std::array kWords{"", "down", "doubtful", "working", "ipv4_only"};
   const auto index = static_cast<size_t>(role);
   return index == 0 || index >= kWords.size() ? Json() : Json(kWords[index]);
+}
+
+Json targets_of(const Roster::List& list, const Prefix& management, uint16_t port) {
+  Json targets = Json::array();
+  for (const Roster::Entry& entry : list.entries) {
+    const std::string id = short_id(entry.row.hardware);
+    const Ipv6 address = admin::management_address(management, entry.row.hardware);
+    targets.push_back(
+        {{"targets", Json::array({fmt::format("[{}]:{}", to_string(address), port)})},
+         {"labels", {{"instance", entry.row.name.empty() ? id : entry.row.name}, {"router", id}}}});
+  }
+  return targets;
 }
 
 std::vector<Json> topology_lines(const Roster::Entry& entry, const Roster::List& list,

@@ -8,6 +8,7 @@ namespace tidemesh::shell {
 
 // The lasting part of a router's id, as people see it.
 std::string short_id(uint32_t hardware);
+bool is_id(const std::string& word, uint32_t hardware);
 
 // Every router that this one has heard of: the latest survey, and on disk those of earlier ones, so that a
 // router stays on the list when it dies. It does nothing until it is first asked.
@@ -39,9 +40,9 @@ class Roster {
   bool names_all_in_reach(uint32_t self);
   // Those in reach and those not heard, without asking anyone.
   std::set<uint32_t> known() const;
-  // Takes a router that is not heard off the list, until there is a route to it again. A bad id throws
-  // std::invalid_argument.
-  os::Disk::Receipt forget(const std::string& id);
+  // Takes a router that is not heard off the list, until there is a route to it again. A bad name or id
+  // throws std::invalid_argument.
+  os::Disk::Receipt forget(const std::string& word, const std::string& own_name);
 
  private:
   void note_returns();
@@ -61,6 +62,8 @@ class Roster {
 
 // Null for a router with no uplink.
 Json uplink_word(admin::UplinkRole role);
+// For Prometheus's HTTP discovery.
+Json targets_of(const Roster::List& list, const Prefix& management, uint16_t port);
 // The lines of `routers`, and those of `topology` for one router: its node and then its links.
 Json load_line(const std::optional<admin::Load>& load);
 Json router_line(const Roster::Entry& entry, const Roster::List& list,

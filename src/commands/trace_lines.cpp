@@ -1,5 +1,6 @@
 #include "commands/trace_lines.hpp"
 
+#include "commands/diagnosis.hpp"
 #include "commands/link_load_line.hpp"
 #include "commands/roster.hpp"
 
@@ -21,8 +22,20 @@ const char* word_for(admin::Hop::Outcome outcome) {
 std::vector<Json> TraceLines::all() const {
   std::vector<Json> lines = of(Leg::to_phone);
   if (Json used = exits(); !used.is_null())
-    lines.back().update({{"exits", std::move(used)}, {"way_out", of(Leg::out)}, {"way_back", of(Leg::back)}});
+    lines.back().update({{"exits", std::move(used)},
+                         {"radio", radio()},
+                         {"way_out", of(Leg::out)},
+                         {"way_back", of(Leg::back)}});
   return lines;
+}
+
+Json TraceLines::radio() const {
+  const auto& hops = trace.path(Leg::to_phone).hops;
+  const auto reception = hops.empty() ? std::nullopt : hops.rbegin()->second.reception;
+  if (!reception) return nullptr;
+  Json line = reception_line(*reception);
+  line["poor"] = is_poor(line);
+  return line;
 }
 
 Json TraceLines::exits() const {

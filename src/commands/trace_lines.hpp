@@ -11,6 +11,8 @@ struct TraceLines {
   std::vector<Json> all() const;
   // Null unless the phone's router has said that it delivers.
   Json exits() const;
+  // The last hop. Null if the phone's router has no reading of it.
+  Json radio() const;
   std::vector<Json> of(admin::Leg leg) const;
 
   const admin::Trace& trace;

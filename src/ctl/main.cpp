@@ -49,8 +49,10 @@ int print_answer(const Options& options, const std::vector<Json>& lines) {
     return lease.at("when") == "then" && !lease.at("phone").is_null();
   };
   const auto left_out = [](const Json& router) { return router.contains("left_out"); };
+  const auto answered = [](const Json& router) { return !router.at("status").is_null(); };
   const bool failed =
       (command == "enrol" && std::ranges::any_of(lines, left_out)) ||
+      (command == "show" && std::ranges::none_of(lines, answered)) ||
       (command == "find" && std::ranges::none_of(lines, holds)) ||
       (command == "trace" && lines.back().at("outcome") != "delivers") ||
       (command == "history" && std::ranges::none_of(lines.at(0).value("leases", Json()), names_one));
@@ -150,12 +152,16 @@ void declare_commands(CLI::App& app, Json& request) {
   app.add_subcommand("metrics", "Metrics in Prometheus's format");
   app.add_subcommand("routers", "Every router that this one has heard of, and whether it still does");
   text(app.add_subcommand("forget", "Take a router that is not heard off this router's list"), "what",
-       "Its id")
+       "Its name or id")
       ->required();
   CLI::App* report =
       app.add_subcommand("report", "The district's visitors, bytes and roams, and what is missing");
   text(report, "what", "A day in UTC: today, yesterday (the default), or a date such as 2027-01-05");
   text(report, "until", "A later day, to sum all from the first to that");
+  text(app.add_subcommand("show",
+                          "Any router's radios, links and faults, and the likeliest cause of bad service"),
+       "what", "Its name or id")
+      ->required();
   app.add_subcommand("topology", "Routers and links, as a NetJSON NetworkGraph");
   text(app.add_subcommand("find", "Where a phone is, since when, and which borders it leaves by"), "what",
        "An IP or MAC address")

@@ -70,14 +70,22 @@ std::string state_of(const Json& lease) {
   return state + (beaten ? ", lost" : "");
 }
 
+std::string percent(const Json& share) { return fmt::format("{:.4g}%", 100 * share.get<double>()); }
+
 // Load, wait and drops.
-std::array<std::string, 3> traffic_cells(const Json& line) {
-  const Json traffic = line.value("traffic", Json());
+std::array<std::string, 3> traffic_cells(const Json& line, const char* key = "traffic") {
+  const Json traffic = line.value(key, Json());
   if (traffic.is_null()) return {"-", "-", "-"};
-  const auto percent = [&](const char* key) {
-    return fmt::format("{:.3g}%", 100 * traffic.at(key).get<double>());
-  };
-  return {percent("load"), cell(traffic.at("wait_ms")) + "ms", percent("dropped")};
+  return {percent(traffic.at("load")), cell(traffic.at("wait_ms")) + "ms", percent(traffic.at("dropped"))};
+}
+
+// Adds those of a phone's or a radio's figures that are known.
+std::string describe_air(const Json& air, Row parts) {
+  if (!air.at("signal_dbm").is_null()) parts.push_back(cell(air.at("signal_dbm")) + " dBm");
+  for (const char* key : {"retries", "lost"}) {
+    if (!air.at(key).is_null()) parts.push_back(percent(air.at(key)) + ' ' + key);
+  }
+  return fmt::format("{}", fmt::join(parts, ", "));
 }
 
 Row neighbour_row(const Json& line) {
@@ -125,7 +133,12 @@ std::string describe_load(const Json& load) {
                      cell(load.at("kbps_out")));
 }
 
-void add_exits(const Json& line, std::vector<Row>& rows) {
+// What only the phone's own router knows.
+void add_last_hop(const Json& line, std::vector<Row>& rows) {
+  if (const Json radio = line.value("radio", Json()); !radio.is_null()) {
+    rows.push_back({"radio", fmt::format("{}{}; heard {} ago", radio.at("poor") ? "POOR: " : "",
+                                         describe_air(radio, {}), span(radio.at("quiet_s")))});
+  }
   for (const Json& exit : line.value("exits", Json())) {
     rows.push_back({"exit", fmt::format("{}: {}{}{}", name_or_id(exit, "name", "id"),
                                         counted(exit.at("connections"), "connection"),
@@ -145,8 +158,8 @@ Row router_row(const Json& line) {
   if (line.at("state") == "up" && line.at("ready") != true)
     note = line.at("ready").is_null() ? "did not answer" : "catching up";
   if (note.empty() && !line.value("public_key", Json()).is_null()) note = "not enrolled";
-  if (line.value("faults", Json()) > 0)
-    note += (note.empty() ? "" : "; ") + std::string("FAULT: see its status");
+  if (line.value("faults", Json()) > 0) note += (note.empty() ? "" : "; ") + std::string("FAULT");
+  for (const Json& fault : line.value("fault_texts", Json())) note += ": " + cell(fault);
   const bool up = line.at("state") == "up";
   if (!up && line.at("since").is_null() && !line.at("last_seen").is_null())
     note = "was in reach at " + cell(line.at("last_seen"));
@@ -265,7 +278,7 @@ std::string format_status(const Json& status) {
   }
   if (status.contains("known_routers")) rows.push_back({"known routers", cell(status.at("known_routers"))});
   const std::string disk_error = status.at("disk_error");
-  rows.push_back({"disk", disk_error.empty() ? "ok" : disk_error});
+  rows.push_back({"disk", disk_error.empty() ? "ok" : harmless(disk_error)});
   const std::map<Json, std::string> ways_out{{"working", "yes"},
                                              {"doubtful", "DOUBTFUL: no uplink's provider answers"},
                                              {"none", "NONE: phones here cannot reach the internet"}};
@@ -298,17 +311,45 @@ std::string format_status(const Json& status) {
     rows.push_back({cell(each.at("role")), cell(each.at("name")) + (each.at("up") ? " (up)" : " (down)")});
   }
   for (const Json& each : status.at("hostapd")) {
-    const std::string problem = each.at("problem");
+    const std::string problem = harmless(each.at("problem"));
     const std::string state = !problem.empty() ? problem : each.at("attached") ? "attached" : "attaching";
     rows.push_back({"hostapd", cell(each.at("path")) + " (" + state + ")"});
     if (const Json given = each.value("neighbours", Json()); !given.is_null())
       rows.back().back() += ", reports " + counted(given, "neighbour");
+    if (const Json air = each.value("air", Json()); !air.is_null()) {
+      const std::string busy = air.at("busy").is_null() ? "" : " (" + percent(air.at("busy")) + " busy)";
+      rows.push_back(
+          {"radio", describe_air(air, {cell(air.at("interface")), "channel " + cell(air.at("channel")) + busy,
+                                       counted(air.at("phones"), "active phone")})});
+    }
   }
   std::vector<Row> counters{{"COUNTER", "VALUE"}};
-  for (const auto& counter : status.at("counters").items()) {
+  const Json counts = status.value("counters", Json::object());
+  for (const auto& counter : counts.items()) {
     if (counter.value() != 0) counters.push_back({counter.key(), cell(counter.value())});
   }
   return aligned(rows) + (counters.size() > 1 ? "\n" + aligned(counters) : "");
+}
+
+std::string format_shown(const Json& router) {
+  const Json& cause = router.at("cause");
+  std::string text =
+      router.at("status").is_null()
+          ? aligned({{"name", cell(router.at("name"))},
+                     {"router", cell(router.at("id"))},
+                     {router.at("state") == "up" ? "up since" : "not heard since", cell(router.at("since"))}})
+          : format_status(router.at("status"));
+  std::vector<Row> links{{"LINK", "ATTEMPTS", "LOAD IN", "WAIT", "DROPS", "LOAD OUT", "WAIT", "DROPS"}};
+  for (const Json& link : router.at("links")) {
+    links.push_back({cell(link.at("name")), link.at("cost") >= 4096 ? "DOWN" : cell(link.at("cost"))});
+    for (const char* way : {"from", "to"})
+      std::ranges::copy(traffic_cells(link, way), std::back_inserter(links.back()));
+  }
+  if (links.size() > 1) text += '\n' + aligned(links);
+  if (cause.is_null()) return text + "\nNothing is amiss here. `trace` a phone for the rest of its path.\n";
+  std::string part = cause.at("part");
+  std::ranges::replace(part, '_', ' ');
+  return text + fmt::format("\nThe likeliest cause is the {}: {}\n", part, cell(cause.at("detail")));
 }
 
 std::string format_list(const std::string& command, const std::vector<Json>& lines) {
@@ -343,7 +384,7 @@ std::string format_trace(const std::vector<Json>& lines) {
   std::string text = format_list("trace", lines);
   if (lines.empty()) return text;
   std::vector<Row> exits;
-  add_exits(lines.back(), exits);
+  add_last_hop(lines.back(), exits);
   if (!exits.empty()) text += '\n' + aligned(exits);
   for (const auto& [key, heading] :
        {std::pair("way_out", "From the phone to the internet"), {"way_back", "And back"}}) {
@@ -372,7 +413,7 @@ std::string format_found(const Json& lease) {
   if (!location.at("here"))
     rows.push_back({"next hop", location.at("via").is_null() ? "none: this router has no route to that one"
                                                              : cell(location.at("via"))});
-  add_exits(lease, rows);
+  add_last_hop(lease, rows);
   return aligned(rows);
 }
 
@@ -386,7 +427,7 @@ std::string format_report(const Json& report) {
   constexpr size_t kListed = 10;
   const auto roams_of = [](const Json& roams) -> std::string {
     const auto time = [&](const char* key) {
-      return roams[key].is_null() ? "unconfirmed" : cell(roams[key]) + " ms";
+      return roams[key].is_null() ? "unknown" : cell(roams[key]) + " ms";
     };
     if (roams["count"] == 0) return "0";
     return fmt::format("{}; p50 {}, p99 {}; {} over {} ms, {} over 2 s, {} unconfirmed", cell(roams["count"]),
@@ -469,9 +510,10 @@ std::string format_answer(const std::string& command, const std::vector<Json>& l
   if (command == "update") return format_update(lines.at(0));
   if (command == "report") return format_report(lines.at(0));
   if (command == "trace") return format_trace(lines);
-  if (command != "find") return format_list(command, lines);
+  if (command != "find" && command != "show") return format_list(command, lines);
   std::string text;
-  for (const Json& lease : lines) text += (text.empty() ? "" : "\n") + format_found(lease);
+  for (const Json& each : lines)
+    text += (text.empty() ? "" : "\n") + (command == "find" ? format_found : format_shown)(each);
   return text;
 }
 

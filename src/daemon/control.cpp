@@ -82,7 +82,11 @@ Reply Control::dispatch(const Json& request) {
 }
 
 Reply Control::on_scrape(std::string_view request) {
-  if (parse_get(request).path != "/metrics") return {not_found("There is only GET /metrics.")};
+  const std::string_view path = parse_get(request).path;
+  if (const std::optional<Prefix>& management = config_.settings.management; path == "/targets" && management)
+    return source_.commands->targets(*management, config_.metrics_listen.value().port);
+  if (path != "/metrics")
+    return {not_found("There is only GET /metrics, and /targets if `management` is set.")};
   return {http_answer("text/plain; version=0.0.4", metrics())};
 }
 

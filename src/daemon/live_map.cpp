@@ -29,8 +29,8 @@ Reply over_http(const Reply& reply) {
 Reply serve_map(std::string_view request, const std::function<Reply(const Json&)>& ask) {
   const Get get = parse_get(request);
   if (get.path == "/") return {http_answer("text/html", kPage)};
-  if (get.path == "/topology") return over_http(ask({{"command", "topology"}}));
-  if (get.path == "/trace") return over_http(ask({{"command", "trace"}, {"what", get.query}}));
+  if (get.path == "/topology" || get.path == "/trace" || get.path == "/show")
+    return over_http(ask({{"command", get.path.substr(1)}, {"what", get.query}}));
   return {not_found("The map is at /.")};
 }
 

@@ -72,15 +72,15 @@ void add_traffic(const Json& neighbours, Exposition& out) {
 
 void add_service(const Json& status, Exposition& out) {
   out.family("roam_seconds", "histogram", "From a phone's arrival until its old router confirmed.");
+  const Json& counts = status["roam_histogram"];
   uint64_t roams = 0;
-  size_t step = 0;
-  for (const Json& count : status["roam_histogram"]) {
-    const auto& steps = RoamTimes::kStepsMs;
-    out.sample(roams += count.get<uint64_t>(),
-               {{"le", step < steps.size() ? fmt::format("{}", steps[step++] / 1000.0) : "+Inf"}}, "_bucket");
-  }
+  for (size_t step = 0; const uint32_t ms : RoamTimes::kStepsMs)
+    out.sample(roams += counts[step++].get<uint64_t>(), {{"le", fmt::format("{}", ms / 1000.0)}}, "_bucket");
+  out.sample(roams, {{"le", "+Inf"}}, "_bucket");
   out.sample(status["roam_sum_s"], {}, "_sum");
   out.sample(roams, {}, "_count");
+  out.family("roams_unconfirmed_total", "counter", "Roams that are not in that histogram.");
+  out.sample(counts.back());
   out.family("visitors_total", "counter", "Phones that got a lease here, and had none.");
   out.sample(status["served"]["visitors"]);
   out.family("access_bytes_total", "counter", "Bytes to and from phones here.");

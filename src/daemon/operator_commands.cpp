@@ -4,7 +4,9 @@
 
 #include "base/chore.hpp"
 #include "commands/confirmation.hpp"
+#include "commands/show.hpp"
 #include "commands/signed_orders.hpp"
+#include "daemon/http.hpp"
 #include "linux/io/state_files.hpp"
 #include "upgrade/slots.hpp"
 #include "upgrade/switch_order.hpp"
@@ -60,9 +62,7 @@ OperatorCommands::OperatorCommands(const Config& config, const Hold& hold, Route
   installation.on_met = [](const admin::Acquaintances::Entry& met) {
     os::log("neighbour {} is {}", to_string(met.id), met.name);
   };
-  admin().survey.inquiries.answer = [this](const std::string& query) {
-    return query.starts_with(Period::kQuery) ? bookkeeper_.answer(query) : Buffer();
-  };
+  admin().survey.inquiries.answer = std::bind_front(&OperatorCommands::answer_to, this);
   admin().membership.on_unspread = report_unspread;
   if (const std::vector<std::string> spent = spent_labels(config.state_dir); !spent.empty()) {
     completed_switch_ = os::read_text_if_there(config.state_dir + kCompletedSwitch);
@@ -173,10 +173,12 @@ std::optional<Reply> OperatorCommands::on_request(const std::string& command, co
   if (command == "routers") return surveyed(false, [this] { return routers(); });
   if (command == "topology") return surveyed(true, [this] { return topology(); });
   if (command == "report") return report(request);
+  if (command == "show") return show(request.value("what", ""));
   if (command == "trace") return trace(request.value("what", ""));
   if (command == "history") return history(request);
   if (command == "forget")
-    return confirmation(disk_, once(std::string(kEnd)), roster_.forget(request.value("what", "")));
+    return confirmation(disk_, once(std::string(kEnd)),
+                        roster_.forget(request.value("what", ""), config_.settings.name));
   if (command == "switch") return switch_all(request);
   if (command == "bans") return Reply{list_bans()};
   if (command == "ban") return ban(request);
@@ -228,9 +230,32 @@ Reply OperatorCommands::inquire(
     std::function<Answer(const Roster::List&, const std::map<RouterId, Buffer>&)> make) {
   const auto result = admin().survey.inquiries.ask(query, whom);
   if (!result) return {failure("too many questions to the district are under way; ask again")};
-  return when(
-      [this, result, since = os::now()] { return admin().survey.refresh(since, false) && result->finished; },
-      [this, result, make = std::move(make)] { return make(*roster_.list(), result->answers); });
+  return when([this, result, links = whom == admin::Inquiries::Of::one_router,
+               since = os::now()] { return admin().survey.refresh(since, links) && result->finished; },
+              [this, result, make = std::move(make)] { return make(*roster_.list(), result->answers); });
+}
+
+Buffer OperatorCommands::answer_to(const std::string& query) {
+  if (query.starts_with(Period::kQuery)) return bookkeeper_.answer(query);
+  const std::string word = query.starts_with(kShowQuery) ? query.substr(kShowQuery.size()) : "";
+  if (word.empty() || (word != config_.settings.name && !is_id(word, id_.hardware()))) return {};
+  Json own = whole_status();
+  own.erase("counters");
+  const std::string text = line_of(own);
+  return {text.begin(), text.end()};
+}
+
+Reply OperatorCommands::show(const std::string& word) {
+  if (word.empty() || word.size() > kLongestName)
+    throw std::invalid_argument(fmt::format("a router's name has from 1 to {} bytes", kLongestName));
+  return inquire(std::string(kShowQuery) + word, admin::Inquiries::Of::one_router,
+                 std::bind_front(show_lines, word, config_.settings.management));
+}
+
+Reply OperatorCommands::targets(const Prefix& management, uint16_t port) {
+  return surveyed(false, [=, this] {
+    return http_answer("application/json", line_of(targets_of(*roster_.list(), management, port)));
+  });
 }
 
 Reply OperatorCommands::report(const Json& request) {
@@ -321,8 +346,11 @@ Reply OperatorCommands::with_exits(const std::vector<LeaseView>& leases,
   return when([=] { return std::ranges::all_of(glances, finished); },
               [this, leases, glances, answer = std::move(answer)] {
                 std::vector<Json> lines(leases.begin(), leases.end());
-                for (size_t i = 0; i < lines.size(); ++i)
-                  lines[i]["exits"] = glances[i] ? lines_of(*glances[i], leases[i].phone).exits() : Json();
+                const admin::Trace none;
+                for (size_t i = 0; i < lines.size(); ++i) {
+                  const TraceLines glance = lines_of(glances[i] ? *glances[i] : none, leases[i].phone);
+                  lines[i].update({{"exits", glance.exits()}, {"radio", glance.radio()}});
+                }
                 return answer(std::move(lines));
               });
 }

@@ -40,6 +40,10 @@ class OperatorCommands {
   bool banned(Mac phone) const { return bans_.all().contains(phone); }
   bool hold_found_late() const { return hold_.last(os::now()).found_late; }
   void add_to_status(Json& status);
+  // For Prometheus, over HTTP.
+  Reply targets(const Prefix& management, uint16_t port);
+
+  std::function<Json()> whole_status;  // for another router's `show`
 
  private:
   admin::Admin& admin() { return router_.admin(os::now()); }
@@ -51,7 +55,9 @@ class OperatorCommands {
   // Puts the query to the district, and surveys it meanwhile.
   Reply inquire(const std::string& query, admin::Inquiries::Of whom,
                 std::function<Answer(const Roster::List&, const std::map<RouterId, Buffer>&)> make);
+  Buffer answer_to(const std::string& query);
   Reply report(const Json& request);
+  Reply show(const std::string& word);
   Answer routers();
   Answer topology();
   Reply trace(const std::string& what);

@@ -153,6 +153,7 @@ Time AccessPoints::poll(Time now) {
   if (take_chore(now, next_search_, kSearch)) {
     search();
     report_neighbours();
+    if (take_chore(now, next_airwaves_, Airwaves::kPeriod)) read_airwaves();
   }
   if (!reader_.busy() && take_chore(now, next_reading_, kReading)) read_files();
   if (programs_ != nullptr && programs_->renew_report_budget())
@@ -184,6 +185,15 @@ void AccessPoints::report_neighbours() {
   Radios all = next_radios_(own);
   all.insert(all.end(), own.begin(), own.end());
   for (Hostapd& socket : sockets_) socket.report_neighbours(all);
+}
+
+// A router with no phones reads nothing.
+void AccessPoints::read_airwaves() {
+  std::vector<std::string> radios;
+  for (const Hostapd& socket : sockets_) {
+    if (socket.report().own() && !stations_.empty()) radios.push_back(interface_of(socket.path()));
+  }
+  airwaves_.read(radios);
 }
 
 void AccessPoints::list_again() {

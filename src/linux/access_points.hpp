@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "linux/airwaves.hpp"
 #include "linux/hostapd.hpp"
 #include "linux/io/disk.hpp"
 #include "linux/io/worker.hpp"
@@ -49,6 +50,7 @@ class AccessPoints final : Hostapd::Listener {
   void list_again();
 
   const std::list<Hostapd>& sockets() const { return sockets_; }
+  const Airwaves& airwaves() const { return airwaves_; }
   // A sentence for each radio that serves no phone. A router that has never had one has none.
   std::vector<std::string> faults(const std::function<bool(const std::string& interface)>& is_down) const;
 
@@ -67,6 +69,7 @@ class AccessPoints final : Hostapd::Listener {
   void search();
   void read_files();
   void report_neighbours();
+  void read_airwaves();
 
   EventLoop& loop_;
   const std::string own_prefix_;
@@ -88,6 +91,8 @@ class AccessPoints final : Hostapd::Listener {
   Time next_reading_;
   unsigned attachments_ = 0;
   Worker reader_;
+  Airwaves airwaves_{loop_};
+  Time next_airwaves_;
 };
 
 }  // namespace tidemesh::os

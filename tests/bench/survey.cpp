@@ -1,6 +1,5 @@
-// Measures `tidemeshctl routers` and `topology` on the links of a generated district, in virtual time.
-// Over 2,000 routers make a city.
-// Usage: bench_survey ROUTERS [SEED [MOST_DAYS_UP]]
+// Measures `tidemeshctl routers`, `topology`, `report` and `show` on the links of a generated district, in
+// virtual time. Over 2,000 routers make a city. Usage: bench_survey ROUTERS [SEED [MOST_DAYS_UP]]
 
 #include <fmt/format.h>
 
@@ -24,20 +23,46 @@ LinkBytes unicast_bytes_during(AdminNet& net, const std::function<void()>& work)
   return bytes;
 }
 
-void measure(AdminNet& net, size_t asker, bool links) {
+// As large and as varied as a day's totals, and as a `status`.
+Buffer made_up_answer(const std::string& query, size_t router) {
+  Random random(router);
+  Writer out;
+  if (query == "report") {
+    out.u32(1'800'000'000).varint(86'400'000).varint(random.below(200));
+    out.long_varint(random.below(4'000'000'000)).long_varint(random.below(400'000'000));
+    for (size_t step = 0; step < RoamTimes().counts.size(); ++step)
+      out.varint(random.below(1 + (8000 >> step)));
+  }
+  while (query == "show" && router == 0 && out.size() < 2000) out.u8(random.next());
+  return out.take();
+}
+
+// Gives the number of rows or answers.
+size_t ask(AdminNet& net, size_t asker, const std::string& command) {
+  using Of = admin::Inquiries::Of;
+  const bool inquires = command == "report" || command == "show";
+  const auto result =
+      inquires ? net[asker].admin.survey.inquiries.ask(command, command == "show" ? Of::one_router : Of::all)
+               : nullptr;
+  const size_t rows = survey_from(net, asker, command == "topology" || command == "show").rows.size();
+  while (result && !result->finished) net.run(10ms);
+  return result ? result->answers.size() : rows;
+}
+
+void measure(AdminNet& net, size_t asker, const std::string& command) {
+  if (command == "report" || command == "show") net.run(25s);  // so that no survey is reused
   const Time start = net.now();
-  LinkBytes bytes = unicast_bytes_during(net, [&] { survey_from(net, asker, links); });
+  size_t rows = 0;
+  LinkBytes bytes = unicast_bytes_during(net, [&] { rows = ask(net, asker, command); });
   const Duration took = net.now() - start;
   for (const auto& [link, idle] : unicast_bytes_during(net, [&] { net.run(took); })) bytes[link] -= idle;
   std::vector<int64_t> sorted;
   for (const auto& [link, count] : bytes) sorted.push_back(count);
   std::ranges::sort(sorted);
-  const admin::DistrictView& view = net[asker].admin.survey.view();
-  const size_t rows = view.rows.size();
   fmt::print(
       "{:<8} from {:<5} {} rows in {:.2f} s; bytes on the median link {}, on the busiest {} ({:.2f}% of 5 "
       "s)\n",
-      links ? "topology" : "routers", asker, rows, took / 1.0s, sorted[sorted.size() / 2], sorted.back(),
+      command, asker, rows, took / 1.0s, sorted[sorted.size() / 2], sorted.back(),
       sorted.back() * 100.0 / (5 * 250'000));
 }
 
@@ -57,6 +82,7 @@ void run(uint32_t routers, uint64_t seed, uint32_t days) {
     // Rows compress less when each router has been up for a different time.
     const Seconds uptime(random.below(days * 86400 + 1));
     net.start(i, settings, random.below(1 << 24), uptime);
+    net[i].admin.survey.inquiries.answer = [i](const std::string& query) { return made_up_answer(query, i); };
     net[i].phones = random.below(100);
   }
   for (const lab::LinkSpec& link : scenario.links) {
@@ -67,7 +93,7 @@ void run(uint32_t routers, uint64_t seed, uint32_t days) {
   net.run(30s);
   const auto westmost = std::ranges::min_element(scenario.routers, {}, &lab::RouterSpec::x);
   for (const size_t asker : {size_t{westmost->id}, size_t{random.below(routers)}}) {
-    for (const bool links : {false, true}) measure(net, asker, links);
+    for (const char* command : {"routers", "topology", "report", "show"}) measure(net, asker, command);
   }
 }
 

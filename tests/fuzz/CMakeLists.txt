@@ -42,7 +42,7 @@ add_test(NAME fuzz.history_seeds COMMAND ${CMAKE_COMMAND} -E copy_directory
   ${PROJECT_SOURCE_DIR}/tests/system/state_of_0.4.0/history ${corpus}/history)
 set_tests_properties(fuzz.history_seeds PROPERTIES LABELS fuzz FIXTURES_SETUP corpus DEPENDS fuzz.seeds)
 
-target_sources(fuzz_answers PRIVATE ${src}/history/daily_totals.cpp)
+target_sources(fuzz_answers PRIVATE ${src}/commands/diagnosis.cpp ${src}/history/daily_totals.cpp)
 add_test(NAME fuzz.answers_seeds COMMAND ${CMAKE_COMMAND} -E make_directory ${corpus}/answers)
 set_tests_properties(fuzz.answers_seeds PROPERTIES LABELS fuzz FIXTURES_SETUP corpus DEPENDS fuzz.seeds)
 

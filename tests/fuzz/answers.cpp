@@ -1,7 +1,9 @@
-// Input: a page of an inquiry's rows, each after its length. It is also read as the file of daily totals.
+// Input: a page of an inquiry's rows, each after its length. It is also read as the file of daily totals,
+// and as another router's status.
 #include <cassert>
 
 #include "admin/inquiries.hpp"
+#include "commands/diagnosis.hpp"
 #include "core/sealed.hpp"
 #include "history/daily_totals.hpp"
 
@@ -17,6 +19,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     Reader in(answer);
     shell::Totals::read(in);
   }
+  shell::diagnosed({{"state", "up"}, {"links", Json::array()}}, {data, size}).dump();
   shell::DailyTotals totals;
   shell::DailyTotals again;
   totals.merge(seal({data, size}));

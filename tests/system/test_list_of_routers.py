@@ -33,18 +33,19 @@ def test_only_a_router_that_is_not_heard_can_be_forgotten_and_its_return_undoes_
     desk, lamp = routers = net.line(2)
     net.start(*routers)
     lamp_id = desk.ctl("routers")[1]["id"]
-    for word, error in [(lamp_id, "in reach"), ("abcdef", "does not know"), ("r1", "not a router's id")]:
+    for word, error in [(lamp_id, "in reach"), ("abcdef", "does not know"), ("r1", "in reach"),
+                        ("r0", "in reach"), ("r7", "does not know")]:
         said = desk.attempt(BUILD / "tidemeshctl", "forget", word)
         assert said.returncode == 2 and error in said.stderr
 
     def states() -> list[str]:
         return [row["state"] for row in desk.ctl("routers")]
 
-    for _ in range(2):
+    for word in [lamp_id, "r1"]:
         lamp.kill()
         wait_for("its silence", lambda: states() == ["up", "unheard"])
         assert "tidemesh_known_routers 2" in desk.run(BUILD / "tidemeshctl", "metrics")
-        desk.ctl("forget", lamp_id)
+        desk.ctl("forget", word)
         assert states() == ["up"] and "tidemesh_known_routers 1" in desk.run(BUILD / "tidemeshctl", "metrics")
         net.start(lamp)
         wait_for("its return", lambda: states() == ["up", "up"])

@@ -1,5 +1,7 @@
 """The live map in headless Chromium, which runs in the namespace of the router that serves it."""
 
+import json
+
 from selenium.webdriver import Chrome, Keys
 from selenium.webdriver.common.by import By
 
@@ -8,6 +10,17 @@ from rig.border import add_border, add_internet
 from rig.browser import COUNT_PIXELS, chromium
 
 MARKUP = "<img src=x onerror=alert(1)>"
+
+# In place of the router's answer: 1,200 routers on a waterfront, of which every hundredth has two faults.
+LARGE_DISTRICT = """
+const nodes = [...Array(1200).keys()].map((n) => ({ node: { id: `${n}`, label: `lamp-${n}`, properties: {
+  state: "up", ready: true, disk: "ok", phones: n % 90, faults: n % 100 ? 0 : 2, uplink_state: "working",
+  fault_texts: n % 100 ? [] : ["mesh1 is not up", arguments[0]],
+  location: { lng: 9.9 + (n % 120) * 0.0007, lat: 53.5 + Math.floor(n / 120) * 0.0005 } } } }));
+const links = [1, 120].flatMap((step) => nodes.slice(step).map((_, n) =>
+  ({ link: { source: `${n}`, target: `${n + step}`, cost: 1.1, properties: {} } })));
+ask = async () => [{ graph: { label: "large" } }, ...nodes, ...links];
+"""
 
 
 def wait_for_text(browser: Chrome, part: str, text: str) -> None:
@@ -54,7 +67,8 @@ def test_the_map_follows_the_district_and_finds_a_phone(net: Network) -> None:
         search(browser, "1.2.3", "is not an IP or MAC address")
 
         lamps[0].reload(lease_s=1)
-        wait_for_text(browser, "troubled", "r0: its status lists 1 fault")
+        wait_for_text(browser, "troubled", "lease_s")
+        search(browser, "r0", "The likeliest cause of bad service: ")
 
         wait_for_text(browser, "bad-links", "r3")
         lossy.cut()
@@ -72,3 +86,38 @@ def test_the_map_follows_the_district_and_finds_a_phone(net: Network) -> None:
 
     for path in ["ban?" + phone.mac, "metrics"]:
         assert "404" in border.attempt(f"busybox wget -qO- http://127.0.0.1:9642/{path}").stderr
+
+
+def test_a_large_district_has_names_every_fault_and_the_operators_streets(net: Network) -> None:
+    router, _ = net.line(2, map_listen="127.0.0.1:9642")
+    net.start(router)
+    quay = {"type": "LineString", "coordinates": [[9.89, 53.50225, 4], [9.99, 53.50225, 4]]}
+    streets = {"type": "FeatureCollection", "features": [
+        {"type": "Feature", "geometry": geometry, "properties": {"name": MARKUP}}
+        for geometry in [quay, None, {"type": "Point", "coordinates": [9.9, 53.5]}]]}
+
+    def load() -> None:
+        browser.get("http://127.0.0.1:9642/")
+        browser.execute_script(LARGE_DISTRICT, MARKUP)
+        wait_for_text(browser, "moment", "1,200 routers")
+
+    def give(name: str, text: str, answer: str) -> None:
+        browser.find_element(By.ID, "streets").send_keys(str(router.write(name, text)))
+        wait_for_text(browser, "found", answer)
+
+    with router.inside(), chromium() as browser:
+        load()
+        wait_for_text(browser, "troubled", f"lamp-1100: mesh1 is not up; {MARKUP}")
+        labelled = browser.execute_script("return map.labelled")
+        assert {f"lamp-{n}" for n in range(0, 1200, 100)} <= set(labelled) and len(labelled) < 150
+        assert pixels(browser, "label") > 0 and pixels(browser, "street") < 100
+        give("text.json", "streets", "text.json cannot be drawn")
+        give("metres.json", json.dumps(quay | {"coordinates": [[500_000, 5_900_000]] * 2}), "not in degrees")
+        give("quay.json", json.dumps(streets), "quay.json: 1 line.")
+        load()
+        assert pixels(browser, "street") > 500
+        on_quay, below, above = browser.execute_script(
+            "return [map.onScreen(map.streets[0][0]), map.points[480], map.points[600]].map(([, y]) => y)")
+        assert above < on_quay < below
+        browser.execute_script("map.zoomBy(16)")
+        assert any(label not in labelled for label in browser.execute_script("return map.labelled"))

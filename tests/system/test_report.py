@@ -37,7 +37,8 @@ def walk(phone: Phone, *routers: Router) -> None:
     for router in routers:
         before = sum(router.ctl("status")["roam_histogram"])
         phone.roam(router)
-        wait_for(f"a roam to {router.name}", lambda: sum(router.ctl("status")["roam_histogram"]) > before)
+        wait_for(f"a roam to {router.name}",
+                 lambda: bool(sum(router.ctl("status")["roam_histogram"]) > before))
 
 
 def arrive(net: Network, name: str, at: Router, *others: Router) -> Phone:
@@ -97,7 +98,7 @@ def test_a_power_cut_keeps_yesterday_and_shows_as_a_gap_in_today(net: Network) -
     saved = (b.folder / "state/totals").read_bytes()
     net.start(a, b)
     wait_for("midnight's save", lambda: (b.folder / "state/totals").read_bytes() != saved)
-    wait_for("a new day", lambda: a.ctl("report")["first"] == yesterday)
+    wait_for("a new day", lambda: bool(a.ctl("report")["first"] == yesterday))
     before = a.ctl("report")
     assert (before["visitors"], roams(before)) == (1, {"r0": 0, "r1": 1})
     walk(phone, a, b)
@@ -123,7 +124,7 @@ def test_a_paused_router_comes_first_and_a_roam_off_a_dead_one_is_unconfirmed(ne
     with c.paused():
         phone.roam(c)
         time.sleep(2.1)
-    wait_for("the late roam", lambda: sum(c.ctl("status")["roam_histogram"]) == 1)
+    wait_for("the late roam", lambda: bool(sum(c.ctl("status")["roam_histogram"]) == 1))
     net.settle(*routers)
     worst = a.ctl("report", "today")["routers"][0]
     assert (worst["name"], worst["roams"]["over_2s"]) == ("r2", 1)
@@ -132,7 +133,8 @@ def test_a_paused_router_comes_first_and_a_roam_off_a_dead_one_is_unconfirmed(ne
     c.kill()
     walk(phone, a)
     assert a.ctl("status")["roam_histogram"][-1] == 1
-    assert b.ctl("report", "today")["roams"]["p99_ms"] is None
+    assert b.ctl("report", "today")["roams"]["unconfirmed"] == 1
+    assert "tidemesh_roams_unconfirmed_total 1\n" in a.ctl("metrics")["text"]
 
 
 def test_a_wrong_clock_and_a_damaged_file_are_not_passed_off_as_totals(net: Network) -> None:

@@ -117,7 +117,7 @@ class Handset(Phone):
 
     def __init__(self, name: str, folder: Path, air: Node, mac: str) -> None:
         super().__init__(name, folder, air, mac)
-        Radio(self, "wlan0", "managed", mac)
+        self.radio = Radio(self, "wlan0", "managed", mac)
         self._control = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
         self._control.settimeout(30)
 

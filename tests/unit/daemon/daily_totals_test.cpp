@@ -98,10 +98,14 @@ TEST(RoamMeter, ARoamThatIsNeverConfirmedCountsOnce) {
   EXPECT_EQ(meter.times(start + 9s).all(), 1);
   const RoamTimes overdue = meter.times(start + 11s);
   EXPECT_EQ(overdue.counts.back(), 1);
-  EXPECT_EQ(overdue.percentile_ms(0.25), 15);
-  EXPECT_EQ(overdue.percentile_ms(0.99), std::nullopt);
+  EXPECT_EQ(overdue.percentile_ms(0.5), 12.5);
+  EXPECT_EQ(overdue.over(2000), 0);
   meter.end({2}, start + 1min);
   EXPECT_EQ(meter.times(start + 1min).counts, overdue.counts);
+  meter.begin({3}, start + 1min);
+  meter.abandon({3});
+  meter.abandon({3});
+  EXPECT_EQ(meter.times(start + 1h).counts.back(), 2);
 }
 
 }  // namespace

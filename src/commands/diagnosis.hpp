@@ -1,0 +1,15 @@
+#pragma once
+
+#include "base/bytes.hpp"
+#include "commands/json.hpp"
+
+namespace tidemesh::shell {
+
+// Of a reception_line().
+bool is_poor(const Json& reception);
+
+// Adds the `status` that another router has sent to its `line` of `show`, and the likeliest `cause` of bad
+// service there. A status that is empty or malformed is left null.
+Json diagnosed(Json line, Bytes status);
+
+}  // namespace tidemesh::shell
