@@ -34,7 +34,8 @@ def two_phones(net: Network) -> tuple[Node, Node, Node]:
 
 
 def public_end(near: socket.socket, far: socket.socket) -> tuple[str, int]:
-    return wait_for("a datagram to get out", lambda: end if (end := seen_as(near, far))[1] else None)
+    (end,) = wait_for("a datagram to get out", lambda: [end for end in [seen_as(near, far)] if end[1]])
+    return end
 
 
 @open_bug("Linux lets two sockets share a public port until they have a peer in common")
