@@ -248,7 +248,7 @@ def test_a_short_outage_is_soon_forgotten_though_no_far_host_answers_pings(net: 
     phones = [online_phone(net, border, lamp), net.phone("other", lamp)]
     phones[1].lease()
     wait_for_state(border)
-    with listen(server, 443) if outage else contextlib.nullcontext():
+    with listen(server, 443 if outage else 444):  # with no listener, only the gateway can end the doubt
         server.nft(f"table ip line {{ chain in {{ type filter hook input priority 0; {outage} drop; }}; }}")
         with calling(phones[0], hosts[0]), calling(phones[1], hosts[1]):
             wait_for_state(border, "doubtful")
