@@ -159,18 +159,16 @@ bool HostRoutes::dropped(Ipv4 address) const {
   return off_trail_.contains(address) || (held != held_.end() && std::ranges::any_of(held->second, in_force));
 }
 
-// Adds the anchor's other dropped addresses to `moves`. The new next hop vouches for them, so they get the
-// lowest number, and poll() releases them as soon as the tables point there.
+// Adds the anchor's other dropped addresses to `moves`. The new next hop vouches for them, but may be
+// replaced before poll() has released them, so they keep their numbers.
 void HostRoutes::add_kept_off_trail(Anchor anchor, std::vector<Move>& moves) {
-  auto each = off_trail_by_anchor_.lower_bound({anchor, Ipv4{}});
-  for (; each != off_trail_by_anchor_.end() && each->first == anchor;
-       each = off_trail_by_anchor_.erase(each)) {
-    const Ipv4 address = each->second;
-    off_trail_.erase(address);
-    const Location location = table_.location(address);
-    if (location.anchor == anchor && std::ranges::count(moves, address, &Move::address) == 0)
-      moves.push_back({address, location.version, anchor, 0});
-  }
+  const auto first = off_trail_by_anchor_.lower_bound({anchor, Ipv4{}});
+  const auto last = off_trail_by_anchor_.upper_bound({anchor, Ipv4{UINT32_MAX}});
+  if (first == last) return;
+  std::ranges::copy_if(table_.moves_after(anchor, 0), std::back_inserter(moves),
+                       [&](const Move& move) { return off_trail_.contains(move.address); });
+  for (auto each = first; each != last; each = off_trail_by_anchor_.erase(each))
+    off_trail_.erase(each->second);
 }
 
 void HostRoutes::on_restarted(std::map<Ipv4, Mac> delivered) {
