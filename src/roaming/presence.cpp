@@ -516,7 +516,7 @@ void Presence::withdraw(Ipv4 address) {
   helpers_.routes.stop_delivering(address);
   helpers_.exits.on_withdrawn(address);
   roll_call_.remove(address);
-  context_.roams.end(address, context_.now);
+  context_.roams.abandon(address);
 }
 
 void Presence::displace(const Outbid& by) {
