@@ -23,7 +23,7 @@ A phone that names such an address still gets it, since it may have had it acros
 Each router remembers the lapses of 3 minutes, about 3,000 among 60,000 phones.
 
 **A wrong guess.** The first fix used the last rule for every lease, on the idea that a link which is slow enough goes down. But 38 links that each slow down gently to 1 s keep every router in reach, and that gave a duplicate on one seed of three.
-It still can with leases under 3 minutes (`slow-news-with-every-router-in-reach`).
+For shorter leases [a canvass](brief-rest-trusts-silence.md) has since replaced that rule.
 
 **The checks.** Only a phone's first ACK of an address that it named is excused now, and only if the steward really came or went. Slow links lengthen deadlines from 10 s before they turn slow until their backlog and a merge's 10 s have passed.
 They still lengthen those of all routers, wherever the links are.

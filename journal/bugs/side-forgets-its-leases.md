@@ -44,4 +44,7 @@ Its granter's and witness's disks have it throughout. To hide a lease until it i
 **A second reader (a model)** accepts that only for the time of one sync. For the rest of the 2 s the router has the lease and puts off the write, to spare the flash. So it stays a known issue.
 The first change after a quiet spell is now written at once, which costs no more pages. To do so under steady change would take a page for each batch of the flood: by arithmetic, 3.5 GB a day at ten a second.
 
+**It loses no lease.** The side is left as it would be if the link had failed before those leases came, which the promise allows for 5 s. Its own routers' loans are on their disks.
+In `side-loses-power-at-the-cut` it forgets five leases, their phones walk over and get their addresses, and the merge brings the leases back. That held on 10 seeds at each of six moments.
+
 **Cost.** By arithmetic, a page every 2 s while leases change is 180 MB of flash a day. A district of 60,000 phones writes about 300 MB a day, or 1 GB if each renews at every roam, and needs about 4 MB of room.

@@ -66,6 +66,15 @@ Duration counted_from(const Inquiry& inquiry, const Sight& ack) {
   return ack.asked;
 }
 
+// A phone that waited any longer to be made firm might have lost the lease that it had. Only slow links
+// excuse that, unless the router need not know the lease, and so had to ask its steward.
+bool could_not_wait(const Inquiry& inquiry, const Sight& ack, const Sight* before, bool known) {
+  if (ack.asking == Asking::discover || (known && inquiry.timeline.slack(ack.asked) == 0s)) return false;
+  const Duration left =
+      before != nullptr && ack.asking == Asking::renew ? expiry_of(*before) - ack.asked : 0s;
+  return ack.t - ack.asked >= (left > kRounding ? left / 2 : Duration(3s));
+}
+
 void count_ack(Inquiry& inquiry, bool small, bool firm, const Sight* before) {
   const bool firm_before = before != nullptr && inquiry.ledger.firm(*before);
   inquiry.saw(before == nullptr ? "new_leases" : "renewals");
@@ -100,6 +109,7 @@ void check_ack(Inquiry& inquiry, const Hold& hold, const Sight& ack, const Sight
     const bool fresh = chosen_by_router(inquiry, hold, ack);
     const bool renews = knows(inquiry, ack.router, hold, ack.asked) && !inquiry.contested(hold, ack.t);
     if (!fresh && !renews && !owner_can_back(inquiry, ack)) return;
+    if (could_not_wait(inquiry, ack, before, renews)) return;
     // A router falls back on a tentative lease when the votes are late.
     inquiry.miss(Check::small_fragment, ack.t, "{} {} {} in a settled fragment of {} (asked at t={:.3f})",
                  inquiry.router(ack.router), fresh ? "gave a tentative lease to" : "did not promote",

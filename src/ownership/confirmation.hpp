@@ -15,6 +15,8 @@ class Confirmation {
   void on_answer(const Environment& env, bool by_ten);
 
   bool by_ten(const Environment& env) const { return state_ == State::ten && env.quorum_in_reach(); }
+  bool awaited() const { return state_ == State::asked; }
+  bool good(const Environment& env) const { return by_ten(env) && env.now() <= good_until_; }
   bool by_fewer() const { return state_ == State::fewer; }
 
   auto fields() { return std::tie(state_, routed_, asked_, good_until_); }

@@ -65,6 +65,7 @@ bool seems_unused(const table::ClaimList& records, Ipv4 address, Time now) {
     // Time stood still on a disk, so a recalled lease seems granted later than it was.
     return std::ranges::any_of(records, [&](const Claim& other) {
       return held(other) && other.address != address && other.granted() > lease.granted() &&
+             (lease.for_prefix() || !other.for_prefix()) &&
              (other.running() || other.renewed > lease.renewed);
     });
   };

@@ -15,7 +15,8 @@ void decline(Environment& env, Mac phone, Ipv4 address, Stamp heard);
 // replaced by one that lasts as long, but loses to any other and is not firm.
 void release(Environment& env, Mac phone, Ipv4 address);
 
-// Of one phone's records: whether it has released that address, or has since been granted another.
+// Of one phone's records: whether it has released that address, or has since been granted another. A
+// new prefix shows nothing of the address that it uses for IPv4.
 bool seems_unused(const table::ClaimList& records, Ipv4 address, Time now);
 
 // The winner has failed a challenge. Its claim is released, which can be undone. It is ended only if it would

@@ -35,7 +35,9 @@ enum class Safeguard : uint8_t {
   dated_grant,      // a claim says how long its lease is, and so when it was granted
   dated_decline,    // a DECLINE ends no renewal that was asked for after it
   long_rest,        // an address whose lease has run out rests for minutes
-  kept_lapse,       // and its steward learns so again after a start
+  canvass,          // or until every router has said that it is over
+  kept_word,        // and none that has said so renews it
+  kept_lapse,       // a steward learns of its resting addresses again after a start
   kept_rank,        // a router that is still starting renews a recalled claim as a recalled one
   remembered_end,   // an address whose lease was given up goes only to a phone that is using it
 };

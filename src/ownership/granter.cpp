@@ -23,6 +23,8 @@ constexpr Duration kFullFor = 500ms;
 // A steward may be in reach and never answer: it is stopping, or keeps crashing. After this long a phone that
 // wins its address is renewed as if the steward were absent.
 constexpr Duration kWinnersPatience = 2s;
+// One whose lease has run out here then gets only a tentative one, so it waits as long as a reconnection can.
+constexpr Duration kLapsesPatience = 3s;
 // A wish waits for a stand-in too, and still leaves time to find another address.
 constexpr Duration kWishPatience = 4s;
 // A phone waits this long for a merge to end.
@@ -31,6 +33,12 @@ constexpr Duration kWorthAFirmLease = 500ms;
 constexpr Duration kTimeToAccept = 2s;
 // A phone that reconnects gives its lease up after 5 s, and may have waited for a steward already.
 constexpr Duration kLongestSave = 2500ms;
+constexpr Duration kLongestReconnection = 4s;
+// For a witness, however little or much time the phone's lease has left.
+constexpr Duration kShortestWait = 1s;
+constexpr Duration kLongestWait = 7s;
+// A lease from a disk may yet be found to be over, so it is told only for as long as a slow disk needs.
+constexpr Duration kStopgap = 30s;
 
 Seconds length(const Environment& env, bool firm) {
   return firm ? env.settings().lease : env.settings().tentative_lease();
@@ -77,9 +85,28 @@ bool renews_firm(const Environment& env, const Standing& standing) {
 
 // A claim that may have ended, unknown to this router or to the disk that recalled it, is not continued.
 uint16_t nonce_for(Environment& env, const LeaseRequest& request, const std::optional<Claim>& own) {
-  const bool fresh = (request.has_no_lease() || (own && own->recalled())) &&
-                     env.keeps(Safeguard::fresh_nonce) && may_claim_another(env, request.phone);
-  return own && !fresh ? own->nonce : env.random(1 << Claim::kNonceBits);
+  const bool for_prefix = !request.by_dhcp() && (!own || own->for_prefix());
+  const bool fresh =
+      (request.has_no_lease() || (own && (own->recalled() || own->for_prefix() != for_prefix))) &&
+      env.keeps(Safeguard::fresh_nonce) && may_claim_another(env, request.phone);
+  if (own && !fresh) return own->nonce;
+  return (env.random(1 << Claim::kNonceBits) & ~Claim::kForPrefix) | (for_prefix ? Claim::kForPrefix : 0);
+}
+
+// How long a phone can wait before it loses its lease. One that renews has half of that at most, whatever the
+// table says of renewals that it never heard of.
+Duration time_in_hand(const Environment& env, const LeaseRequest& request, const Standing& standing) {
+  if (request.kind != Kind::renewing || !standing.own) return kLongestReconnection + kShortestWait;
+  return std::min<Duration>(standing.lapses - table::kMargin - env.now(),
+                            length(env, standing.own->firm()) / 2);
+}
+
+// For a steward and for ten routers. Haste cannot save a lease that is in its last second.
+Duration patience_of(const Environment& env, const LeaseRequest& request, const Standing& standing) {
+  const bool has_deadline =
+      request.kind == Kind::init_reboot || (request.kind == Kind::renewing && standing.own);
+  const Duration time = time_in_hand(env, request, standing);
+  return has_deadline && time > kShortestWait ? time * 3 / 5 : Duration::max();
 }
 
 // A phone that takes any address would otherwise lose its own to a lease that nobody uses.
@@ -145,12 +172,15 @@ bool Granter::on_request(Environment& env, const LeaseRequest& request) {
     // Some phones start a new transaction at each try.
     const bool again = exchange != nullptr && exchange->request.address == request.address;
     const Time awaited = again ? exchange->awaited : kNever;
+    const Time began = again && exchange->request.kind == request.kind ? exchange->began : kNever;
     abandon(env, request.phone);
     if (exchanges_.size() >= kMaxExchanges && !make_room(env, request.phone)) return false;
     exchange = &exchanges_[request.phone];
     exchange->request = request;
     exchange->ticket = ++next_ticket_;
     exchange->awaited = awaited;
+    exchange->began = began;
+    if (request.takes_any()) exchange->had = env.lapses().last_of(request.phone);
     env.wake(request.phone, kExchangeLife);
   }
   exchange->asked = env.now();
@@ -174,7 +204,7 @@ void Granter::on_ready(Environment& env) {
 void Granter::on_paused(Environment& env) {
   for (auto& [phone, exchange] : exchanges_) {
     exchange.borrower.give_back(env);
-    exchange.awaited = kNever;
+    exchange.awaited = exchange.began = kNever;
     env.wake(phone, 0s);
   }
 }
@@ -220,6 +250,7 @@ void Granter::on_message(Environment& env, RouterId from, const Recall& recall) 
 }
 
 void Granter::on_confirmed(Environment& env, Mac phone, Ticket ticket, bool by_ten) {
+  if (ticket == late_ticket_ && late_confirmation_.awaited()) late_confirmation_.on_answer(env, by_ten);
   Exchange* exchange = find(env, phone, ticket);
   if (exchange == nullptr) return;
   exchange->confirmation.on_answer(env, by_ten);
@@ -237,7 +268,7 @@ std::optional<Ipv4> Granter::address_for(Environment& env, Exchange& exchange) {
   };
   if (exchange.awaited <= env.now() - kWishPatience) exchange.wish_refused = true;
   const auto usable = [&](Ipv4 address) {
-    return has(address) || (!exchange.wish_refused && vacant(env, address, request.phone));
+    return has(address) || (!exchange.wish_refused && may_be_vacant(env, address, request.phone));
   };
   std::ranges::sort(records, std::greater{}, [&](const Claim& record) {
     return std::tuple(record.address == request.address, record.renewed, record.address);
@@ -253,18 +284,45 @@ std::optional<Ipv4> Granter::address_for(Environment& env, Exchange& exchange) {
   for (const Claim& record : records) {
     if (env.ring().owner_in_reach(record.address) && usable(record.address)) return record.address;
   }
+  if (exchange.had && env.ring().owner_in_reach(*exchange.had) && usable(*exchange.had)) return exchange.had;
   return std::nullopt;
 }
 
 // Most renewals need no steward: their news has a third of a lease in which to reach it.
-bool Granter::needs_loan(const Environment& env, const Exchange& exchange, const Standing& standing) {
-  if (!standing.own) return true;
-  if (exchange.awaited <= env.now() - kWinnersPatience) return false;
+bool Granter::needs_loan(const Environment& env, const Exchange& exchange, Ipv4 address,
+                         const Standing& standing) {
+  // Its renewal at another router may be as slow to come as the steward's answer.
+  const Duration patience = exchange.request.kind == Kind::renewing ? kWishPatience : kLapsesPatience;
+  if (!standing.own)
+    return exchange.awaited > env.now() - patience ||
+           !env.lapses().kept_for(env, address, exchange.request.phone);
+  if (exchange.awaited <= env.now() - std::min(kWinnersPatience, exchange.patience)) return false;
   const Claim& own = *standing.own;
   const bool promotes = own.generation == 0 && !exchange.confirmation.by_fewer() &&
                         !exchange.borrower.put_off() && env.ring().owner_in_reach(own.address);
   const bool may_have_ended = standing.lapses - env.now() < length(env, own.firm()) / 3;
   return promotes || (may_have_ended && env.keeps(Safeguard::consultation));
+}
+
+// A tentative lease is better than none.
+bool Granter::awaits_ten(Environment& env, Exchange& exchange) {
+  const Mac phone = exchange.request.phone;
+  if (exchange.confirmation.fresh(env, phone, exchange.ticket)) return false;
+  if (exchange.patience == Duration::max()) return true;
+  // If every ballot outlasted its phone's patience, no lease would ever be promoted.
+  if (late_confirmation_.good(env)) {
+    exchange.confirmation = late_confirmation_;
+    return false;
+  }
+  if (const Duration left = exchange.began + exchange.patience - env.now(); left > 0s) {
+    env.wake(phone, std::min(left, kExchangeLife));
+    return true;
+  }
+  if (!late_confirmation_.awaited()) {
+    late_confirmation_ = exchange.confirmation;
+    late_ticket_ = exchange.ticket;
+  }
+  return false;
 }
 
 void Granter::advance(Environment& env, Exchange& exchange) {
@@ -287,10 +345,14 @@ void Granter::advance(Environment& env, Exchange& exchange) {
     return refuse(env, exchange, standing);
   if (!standing.own && !may_claim_another(env, request.phone)) return abandon(env, request.phone);
 
+  exchange.began = std::min(exchange.began, env.now() - request.waited);
+  if (exchange.patience == Duration::max()) exchange.patience = patience_of(env, request, standing);
   const bool firm = renews_firm(env, standing);
   if (!firm) exchange.confirmation.ask(env, request.phone, exchange.ticket);
-  if (!exchange.borrower.loan() && needs_loan(env, exchange, standing)) return borrow(env, exchange, address);
-  if (!firm && !exchange.confirmation.fresh(env, request.phone, exchange.ticket)) return;
+  if (!exchange.borrower.loan() && (!address || needs_loan(env, exchange, *address, standing)))
+    return borrow(env, exchange, address);
+  // With neither a claim nor a loan, the lease is tentative whatever ten routers say.
+  if (!firm && (standing.own || exchange.borrower.loan()) && awaits_ten(env, exchange)) return;
   if (!firm && exchange.confirmation.by_ten(env) && env.merging() && env.merged_within(kWorthAFirmLease) &&
       env.now() < exchange.asked + kWorthAFirmLease)
     return env.wake(request.phone, kWorthAFirmLease / 2);
@@ -357,7 +419,8 @@ void Granter::refuse(Environment& env, Exchange& exchange, const Standing& stand
 void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const Standing& standing) {
   const LeaseRequest& request = exchange.request;
   const auto& loan = exchange.borrower.loan();
-  assert(!standing.barred() && (standing.own || (loan && loan->address == address)));
+  assert(!standing.barred() && (loan ? loan->address == address
+                                     : standing.own || env.lapses().kept_for(env, address, request.phone)));
   const Duration waited = request.has_no_lease() ? 0s : request.waited + (env.now() - exchange.asked);
   Claim record{.address = address,
                .generation = standing.own ? standing.own->generation : 0,
@@ -384,15 +447,31 @@ void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const St
   if (!env.serves() && standing.own->recalled() && env.keeps(Safeguard::kept_rank))
     record.deadline = env.reading_at(record.until);
   if (request.kind == Kind::init_reboot && exchange.save_overdue == kNever) {
-    exchange.save_overdue = env.now() + kLongestSave;
-    if (standing.own && standing.own->running())
-      exchange.held_until = standing.own->lapses() - table::kMargin;
+    exchange.save_overdue = env.now() + std::clamp(exchange.began + kLongestReconnection - env.now(),
+                                                   kShortestWait, kLongestSave);
+    if (standing.own && !standing.own->yields())
+      exchange.held_until = std::min(standing.own->lapses() - table::kMargin,
+                                     standing.own->running() ? kNever : exchange.save_overdue + kStopgap);
   }
   if (loan) unsaved_[exchange.ticket] = exchange.borrower.spend();
   exchange.borrower.give_back(env);
   exchange.saving = true;
   env.save(record, exchange.ticket);
   await_save(env, exchange);
+}
+
+// Overload may hide every witness. A phone that has a lease to lose then goes without, but for no longer than
+// its address would rest if this disk were lost.
+void Granter::await_witness(const Environment& env, Exchange& exchange, const Claim& record) {
+  if (exchange.request.has_no_lease()) return;
+  const Standing before = env.standing(record.phone, record.address);
+  if (before.own && before.own->running())
+    exchange.held_until = std::max(exchange.held_until, before.own->lapses() - table::kMargin);
+  exchange.held_until =
+      std::max(exchange.held_until, std::min(record.lapses() - table::kMargin, env.now() + kLongestTransit));
+  if (exchange.save_overdue != kNever) return;
+  const Duration wait = std::min(time_in_hand(env, exchange.request, before) / 4, kLongestWait);
+  exchange.save_overdue = std::max(exchange.began + wait, env.now() + kShortestWait);
 }
 
 // The time that a saved lease has left needs no disk. The renewal is published all the same.
@@ -409,12 +488,18 @@ void Granter::await_save(Environment& env, Exchange& exchange) {
 
 // A saved claim is a lease, whether or not its phone ever hears of it.
 void Granter::on_saved(Environment& env, const Claim& record, Ticket ticket, bool saved) {
+  if (Exchange* exchange = find(env, record.phone, ticket); exchange != nullptr && saved)
+    await_witness(env, *exchange, record);
   if (saved) env.publish(record);
   const auto loan = unsaved_.extract(ticket);
   if (loan && !saved && env.keeps(Safeguard::given_back))
     env.send(loan.mapped().lender, GiveBack{loan.mapped().ticket});
-  if (find(env, record.phone, ticket) != nullptr)
-    return saved ? env.witness(record, ticket) : abandon(env, record.phone);
+  if (Exchange* exchange = find(env, record.phone, ticket)) {
+    if (!saved) return abandon(env, record.phone);
+    if (exchange->save_overdue != kNever)
+      env.wake(record.phone, std::max<Duration>(0s, exchange->save_overdue - env.now()));
+    return env.witness(record, ticket);
+  }
   if (Exchange* next = find(env, record.phone); next != nullptr && loan && next->request.takes_any())
     advance(env, *next);
 }

@@ -39,7 +39,9 @@ class Granter {
   void abandon(Environment& env, Mac phone);
 
   bool busy(Mac phone) const { return exchanges_.contains(phone); }
-  auto fields() { return std::tie(exchanges_, unsaved_, next_ticket_, full_until_); }
+  auto fields() {
+    return std::tie(exchanges_, unsaved_, next_ticket_, late_confirmation_, late_ticket_, full_until_);
+  }
 
  private:
   struct Exchange {
@@ -48,17 +50,20 @@ class Granter {
     Time asked;  // most recently
     Borrower borrower;
     Confirmation confirmation;
-    Time awaited = kNever;  // since when a steward has said neither yes nor no
-    Time offered = kNever;  // when its last request got an offer
+    Time awaited = kNever;                // since when a steward has said neither yes nor no
+    Time offered = kNever;                // when its last request got an offer
+    Time began = kNever;                  // when this router could first have answered
+    Duration patience = Duration::max();  // from then, for a steward and for ten routers
+    std::optional<Ipv4> had;              // by a lease that has run out here
     bool wish_refused = false;
     bool saving = false;
     Duration saving_took{};  // if that was so long that the claim no longer covered the lease
-    // If the phone is reconnecting: when the lease that it had ends, and when to tell it only that.
+    // If the phone has a lease to lose: how long it can be given with no more saving, and when to do so.
     Time held_until = Time::min();
     Time save_overdue = kNever;
     auto fields() {
-      return std::tie(request, ticket, asked, borrower, confirmation, awaited, offered, wish_refused, saving,
-                      saving_took, held_until, save_overdue);
+      return std::tie(request, ticket, asked, borrower, confirmation, awaited, offered, began, patience, had,
+                      wish_refused, saving, saving_took, held_until, save_overdue);
     }
   };
 
@@ -66,10 +71,13 @@ class Granter {
   bool make_room(Environment& env, Mac phone);
   void advance(Environment& env, Exchange& exchange);
   static std::optional<Ipv4> address_for(Environment& env, Exchange& exchange);
-  static bool needs_loan(const Environment& env, const Exchange& exchange, const table::Standing& standing);
+  static bool needs_loan(const Environment& env, const Exchange& exchange, Ipv4 address,
+                         const table::Standing& standing);
+  bool awaits_ten(Environment& env, Exchange& exchange);
   void borrow(Environment& env, Exchange& exchange, std::optional<Ipv4> address);
   void refuse(Environment& env, Exchange& exchange, const table::Standing& standing);
   void write(Environment& env, Exchange& exchange, Ipv4 address, const table::Standing& standing);
+  static void await_witness(const Environment& env, Exchange& exchange, const Claim& record);
   void await_save(Environment& env, Exchange& exchange);
   void acknowledge(Environment& env, Exchange& exchange, const Claim& record);
 
@@ -77,6 +85,8 @@ class Granter {
   boost::container::flat_map<Mac, Exchange, std::less<>, std::vector<std::pair<Mac, Exchange>>> exchanges_;
   std::map<Ticket, Borrower::Spent> unsaved_;  // by exchange; one at most for each save that is under way
   Ticket next_ticket_ = 0;
+  Confirmation late_confirmation_;  // which its exchange could not wait for
+  Ticket late_ticket_ = 0;
   Time full_until_ = Time::min();
 };
 

@@ -7,13 +7,6 @@ namespace {
 
 constexpr Duration kSweepEvery = 10s;
 
-// News can be slow with every router in reach, so this is a risk. It is taken only where leases are shorter
-// than the rest, and the pool would otherwise be mostly at rest.
-bool rests_briefly(const Environment& env) {
-  if (!env.keeps(Safeguard::long_rest)) return true;
-  return env.settings().lease < kLongestTransit && env.ring().all_merged(env.now()) && env.in_step();
-}
-
 Lapse lapse_of(const Environment& env, const Claim& record) {
   return {record.address, record.phone, record.lapses() + kLongestTransit - env.now()};
 }
@@ -25,7 +18,6 @@ void Lapses::on_spent(const Environment& env, const Claim& record) {
 }
 
 void Lapses::add(const Environment& env, const Lapse& lapse) {
-  if (rests_briefly(env)) return resting_.clear();
   if (env.now() >= next_sweep_) {
     std::erase_if(resting_, [&](const auto& entry) { return entry.second.until <= env.now(); });
     next_sweep_ = env.now() + kSweepEvery;
@@ -36,8 +28,19 @@ void Lapses::add(const Environment& env, const Lapse& lapse) {
   if (rest.until > known.until) known = rest;
 }
 
+void Lapses::concede(const Environment& env, Ipv4 address, Mac to) {
+  const auto lapse = at(env, address);
+  if (!lapse || lapse->phone == to || !env.keeps(Safeguard::kept_word)) return;
+  add(env, *lapse);
+  if (const auto found = resting_.find(address); found != resting_.end()) found->second.conceded = true;
+}
+
+void Lapses::end(const Environment& env, Ipv4 address, Mac phone) {
+  if (bars(env, address, phone)) resting_.erase(address);
+}
+
 std::optional<Lapse> Lapses::at(const Environment& env, Ipv4 address) const {
-  if (rests_briefly(env)) return std::nullopt;
+  if (!env.keeps(Safeguard::long_rest)) return std::nullopt;
   Lapse latest;
   if (const auto found = resting_.find(address); found != resting_.end())
     latest = {address, found->second.phone, found->second.until - env.now()};
@@ -52,6 +55,20 @@ std::optional<Lapse> Lapses::at(const Environment& env, Ipv4 address) const {
 bool Lapses::bars(const Environment& env, Ipv4 address, Mac phone) const {
   const auto lapse = at(env, address);
   return lapse && lapse->phone != phone;
+}
+
+std::optional<Ipv4> Lapses::last_of(Mac phone) const {
+  const auto last = std::ranges::max_element(resting_, {}, [&](const auto& entry) {
+    return std::pair(entry.second.phone == phone, entry.second.until);
+  });
+  return last != resting_.end() && last->second.phone == phone ? std::optional(last->first) : std::nullopt;
+}
+
+bool Lapses::kept_for(const Environment& env, Ipv4 address, Mac phone) const {
+  const auto lapse = at(env, address);
+  if (!lapse || lapse->phone != phone || lapse->rest < kLongestTransit * 2 / 3) return false;
+  const auto found = resting_.find(address);
+  return found == resting_.end() || !found->second.conceded || found->second.until < env.now() + lapse->rest;
 }
 
 }  // namespace tidemesh::ownership

@@ -15,10 +15,11 @@ using Ticket = uint32_t;
 // The addresses that a borrower will accept, from the best. It moves on only when no router has the better
 // kind.
 enum class Grade : uint8_t {
-  unused,  // no record or location is left of them
-  spent,   // their last lease has ended, or their owner has just restarted
-  absent,  // their owner, or former owner, has been out of reach for minutes
-  none,    // a router asks itself for this last: its own addresses that a former owner may have too
+  unused,   // no record or location is left of them
+  spent,    // their last lease has ended, or their owner has just restarted
+  resting,  // their last lease has only just run out, and a canvass must show that no router has renewed it
+  absent,   // their owner, or former owner, has been out of reach for minutes
+  none,     // a router asks itself for this last: its own addresses that a former owner may have too
 };
 
 // Asks a steward to set an address aside for a phone.
@@ -113,6 +114,23 @@ struct Welcome {
   auto fields() { return std::tie(offset, next, successor, reserved, former_owner, lapses); }
 };
 
-using Message = std::variant<Borrow, Loan, GiveBack, Introduce, Welcome, Recall, Unused>;
+// From a steward to every router: for how long has no other phone had a claim on the address?
+struct AskQuiet {
+  static constexpr Topic kTopic = Topic::ask_quiet;
+  uint32_t number = 0;
+  Ipv4 address;
+  Mac phone;
+  auto fields() { return std::tie(number, address, phone); }
+};
+
+// The sender will renew no lease of that address that has run out, unless the steward agrees.
+struct Quiet {
+  static constexpr Topic kTopic = Topic::quiet;
+  uint32_t number = 0;
+  Duration lasted{};
+  auto fields() { return std::tie(number, lasted); }
+};
+
+using Message = std::variant<Borrow, Loan, GiveBack, Introduce, Welcome, Recall, Unused, AskQuiet, Quiet>;
 
 }  // namespace tidemesh::ownership

@@ -34,6 +34,8 @@ void Ownership::on_disk_read(Environment& env, std::span<const Claim> disk) {
   for (const Claim& record : disk) {
     if (record.until <= env.now()) {
       if (env.keeps(Safeguard::kept_lapse)) lapses.on_spent(env, record);
+      // An earlier run may have done so.
+      lapses.concede(env, record.address);
     } else if (record.state == Claim::State::lent) {
       steward.recall(record);
     } else if (!covers(env.claims_at(record.address), record)) {
@@ -49,12 +51,17 @@ void Ownership::on_ready(Environment& env) {
 
 void Ownership::on_message(Environment& env, RouterId from, const Message& message) {
   if (const auto* welcome = std::get_if<Welcome>(&message); welcome && env.keeps(Safeguard::kept_lapse)) {
-    for (const Lapse& lapse : welcome->lapses) lapses.add(env, lapse);
+    for (const Lapse& lapse : welcome->lapses) {
+      lapses.add(env, lapse);
+      if (env.ring().contains(lapse.address)) lapses.concede(env, lapse.address);
+    }
   }
   std::visit(
       [&]<typename Kind>(const Kind& value) {
         if constexpr (std::is_same_v<Kind, Loan> || std::is_same_v<Kind, Recall>) {
           granter.on_message(env, from, value);
+        } else if constexpr (std::is_same_v<Kind, AskQuiet> || std::is_same_v<Kind, Quiet>) {
+          steward.on_message(env, from, value, lapses);
         } else {
           steward.on_message(env, from, value);
         }

@@ -139,6 +139,13 @@ std::optional<Time> Ring::shared_since(Ipv4 address) const {
   return since;
 }
 
+bool Ring::shared_with_the_absent(Ipv4 address) const {
+  const Seat& owner = seats_[seat_of(address)];
+  return !owner.in_reach() || std::ranges::any_of(former_, [&](const FormerOwner& former) {
+    return former.had(address.value - first_.value, owner.id == self_) && !running(former.hardware);
+  });
+}
+
 bool Ring::shared_with_strangers(Ipv4 address) const {
   const auto stranger = [&](const FormerOwner& former) {
     if (!former.had(address.value - first_.value, true)) return true;

@@ -56,6 +56,8 @@ class Ring {
   // Nothing if no other router may be handing the address out unseen. Otherwise when the last of them went
   // out of reach, or kNever if it has only just come back.
   std::optional<Time> shared_since(Ipv4 address) const;
+  // One of those is still out of reach.
+  bool shared_with_the_absent(Ipv4 address) const;
   // It is this router's own, and is shared only with former owners that have never been in reach.
   bool shared_with_strangers(Ipv4 address) const;
 
@@ -63,6 +65,7 @@ class Ring {
   bool contains(Ipv4 address) const { return address.value - first_.value < size_; }
   Ipv4 at(Arc arc, uint32_t offset) const { return {first_.value + (arc.first + offset) % size_}; }
 
+  size_t reached() const { return reached_; }
   bool in_reach(RouterId id) const { return find(id).has_value(); }
   bool seated(uint32_t hardware) const { return !seats_of(hardware).empty(); }
   bool absent(uint32_t hardware, Time now) const;

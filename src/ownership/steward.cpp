@@ -13,6 +13,8 @@ constexpr size_t kPage = 40;
 constexpr size_t kSecondChoices = 64;
 // Nearly every loan has been used or given back by then.
 constexpr Duration kUsualLoan = 20s;
+// For a canvass that decides only whether a lease may be firm at once.
+constexpr Duration kWorthBacking = 500ms;
 
 bool fulfils(const Claim& record, const Claim& loan) {
   return record.address == loan.address && record.phone == loan.phone && record.nonce == loan.nonce &&
@@ -94,7 +96,7 @@ bool Steward::may_lend(const Environment& env, Ipv4 address, const Borrow& borro
   };
   if (standing.wins()) return borrow.in_use || !reserved(env, address, phone, later);
   if (borrow.in_use) return !reserved(env, address, phone, this_side) && may_keep(env, address, phone);
-  return !reserved(env, address, phone) && vacant(env, address, phone);
+  return !reserved(env, address, phone) && may_be_vacant(env, address, phone);
 }
 
 std::optional<Ipv4> Steward::draw(Environment& env, const Borrow& borrow, Grade grade) const {
@@ -128,7 +130,8 @@ std::optional<Ipv4> Steward::draw(Environment& env, const Borrow& borrow, Grade 
 
 void Steward::on_message(Environment& env, RouterId from, const Borrow& borrow) {
   const auto same = [&](const Lent& lent) { return lent.borrower == from && lent.ticket == borrow.ticket; };
-  if (const auto lent = std::ranges::find_if(loans_, same); lent != loans_.end()) return lent->tell(env);
+  if (const auto lent = std::ranges::find_if(loans_, same); lent != loans_.end())
+    return ask_again(env, *lent);
   end_loans(env, [](const Lent& /*lent*/) { return false; });
   if (borrow.address && !env.ring().contains(*borrow.address)) return;
   const bool mine = !borrow.address || env.ring().steward(*borrow.address, env.now()) == env.self();
@@ -141,7 +144,7 @@ void Steward::on_message(Environment& env, RouterId from, const Borrow& borrow) 
     if (may_lend(env, *borrow.address, borrow)) return lend(env, from, borrow, *borrow.address);
   } else {
     // Routers may remember different absent seats, and so grade an address differently.
-    for (const Grade grade : {borrow.grade, Grade::spent, Grade::absent}) {
+    for (const Grade grade : {borrow.grade, Grade::spent, Grade::resting, Grade::absent}) {
       const auto address = draw(env, borrow, grade);
       if (address && grade <= borrow.grade && !borrow.enquiry) return lend(env, from, borrow, *address);
       if (address) refusal.left = std::min(refusal.left, grade);
@@ -218,19 +221,62 @@ void Steward::lend(Environment& env, RouterId to, const Borrow& borrow, Ipv4 add
       std::ranges::any_of(env.claims_at(address), [&](const Claim& record) {
         return record.given_up() && record.phone != borrow.phone && record.until > env.now();
       });
-  const bool sure = !env.ring().shared_since(address) && !contested &&
-                    !env.lapses().bars(env, address, borrow.phone) &&
-                    !reserved(env, address, borrow.phone, std::bind_front(far_side, std::cref(env)));
+  const bool rival =
+      contested || reserved(env, address, borrow.phone, std::bind_front(far_side, std::cref(env)));
+  const bool resting = env.lapses().bars(env, address, borrow.phone);
+  const bool sure = !rival && !resting && !env.ring().shared_since(address);
   const bool backed = sure || std::ranges::any_of(loans_, offered) || !env.keeps(Safeguard::generation_zero);
-  const Lent& lent = loans_.emplace_back(
+  Lent& lent = loans_.emplace_back(
       Lent{.claim = loan_of(env, {address, borrow.phone, borrow.nonce, stamp, to.hardware()}),
            .borrower = to,
            .ticket = borrow.ticket,
            .verdict = backed ? Loan::Verdict::backed : Loan::Verdict::lent,
            .saved = false,
-           .overdue = env.now() + kUsualLoan});
+           .overdue = env.now() + kUsualLoan,
+           .resting = resting});
+  if (backed || rival || !Canvass::can_clear(env, address, borrow.phone)) return save(env, lent);
+  if (!env.keeps(Safeguard::canvass)) return end_canvass(env, lent, true);
+  lent.canvass.emplace(env, AskQuiet{++canvasses_, address, borrow.phone});
+}
+
+// The borrower's repeats drive the canvass, which so needs no timer.
+void Steward::ask_again(Environment& env, Lent& lent) {
+  if (!lent.canvass) return lent.tell(env);
+  if (lent.canvass->hopeless(env, lent.resting ? table::kRest : kWorthBacking))
+    return end_canvass(env, lent, false);
+  lent.canvass->ask_again(env);
+}
+
+void Steward::on_message(Environment& env, RouterId from, const AskQuiet& question, Lapses& lapses) const {
+  if (!env.ready() || !env.in_step() || !env.ring().contains(question.address)) return;
+  const Duration quiet =
+      reserved(env, question.address, question.phone) ? 0s : Canvass::quiet_for(env, question);
+  if (quiet > 0s) lapses.concede(env, question.address, question.phone);
+  env.send(from, Quiet{question.number, quiet});
+}
+
+void Steward::on_message(Environment& env, RouterId from, const Quiet& answer, Lapses& lapses) {
+  const auto lent = std::ranges::find_if(
+      loans_, [&](const Lent& each) { return each.canvass && each.canvass->number() == answer.number; });
+  if (lent == loans_.end()) return;
+  Canvass& canvass = lent->canvass.value();
+  if (!canvass.take(env, from, answer)) return end_canvass(env, *lent, false);
+  if (!canvass.done()) return;
+  if (lent->resting) lapses.end(env, lent->claim.address, lent->claim.phone);
+  end_canvass(env, *lent, true);
+}
+
+void Steward::end_canvass(Environment& env, Lent& lent, bool cleared) {
+  lent.canvass.reset();
+  if (cleared) lent.verdict = Loan::Verdict::backed;
+  if (cleared || !lent.resting) return save(env, lent);
+  env.send(lent.borrower, Loan{lent.ticket, Loan::Verdict::refused});
+  loans_.erase(loans_.begin() + (&lent - loans_.data()));
+}
+
+void Steward::save(Environment& env, const Lent& lent) {
   // This router's own claim is on this disk before its ACK.
-  if (to == env.self() || !env.keeps(Safeguard::saved_loan)) return on_saved(env, lent.claim);
+  if (lent.borrower == env.self() || !env.keeps(Safeguard::saved_loan)) return on_saved(env, lent.claim);
   env.save_loan(lent.claim);
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ownership/environment.hpp"
+#include "ownership/canvass.hpp"
 
 namespace tidemesh::ownership {
 
@@ -32,13 +32,16 @@ class Steward {
   void on_message(Environment& env, RouterId from, const Unused& unused);
   void on_message(Environment& env, RouterId from, const Introduce& introduce);
   void on_message(Environment& env, RouterId from, const Welcome& welcome);
+  void on_message(Environment& env, RouterId from, const AskQuiet& question, Lapses& lapses) const;
+  void on_message(Environment& env, RouterId from, const Quiet& answer, Lapses& lapses);
   // Even if the disk failed, or its arc would be of no use to anyone.
   void on_saved(Environment& env, const Claim& loan);
   void on_claim_merged(Environment& env, const Claim& record);
 
   bool open() const { return open_; }
   auto fields() {
-    return std::tie(loans_, introductions_, repeated_, open_, rejoined_, met_, merging_until_, wary_until_);
+    return std::tie(loans_, introductions_, canvasses_, repeated_, open_, rejoined_, met_, merging_until_,
+                    wary_until_);
   }
 
  private:
@@ -48,9 +51,11 @@ class Steward {
     Ticket ticket = 0;
     Loan::Verdict verdict = Loan::Verdict::later;
     bool saved = true;
-    Time overdue = Time::min();  // from when its borrower is asked about it
+    Time overdue = Time::min();      // from when its borrower is asked about it
+    std::optional<Canvass> canvass;  // the loan is neither saved nor told until this is over
+    bool resting = false;            // when the canvass began
     void tell(Environment& env) const;
-    auto fields() { return std::tie(claim, borrower, ticket, verdict, saved, overdue); }
+    auto fields() { return std::tie(claim, borrower, ticket, verdict, saved, overdue, canvass, resting); }
   };
   struct Introduction {
     RouterId to;
@@ -68,6 +73,9 @@ class Steward {
   void recall_overdue(Environment& env);
   bool make_room(Environment& env, size_t more);
   void lend(Environment& env, RouterId to, const Borrow& borrow, Ipv4 address);
+  void ask_again(Environment& env, Lent& lent);
+  void end_canvass(Environment& env, Lent& lent, bool cleared);
+  void save(Environment& env, const Lent& lent);
   template <typename Over>
   void end_loans(Environment& env, Over over);
   void introduce(Environment& env, bool again);
@@ -75,6 +83,7 @@ class Steward {
 
   std::vector<Lent> loans_;                  // at most kMaxLoans
   std::vector<Introduction> introductions_;  // until it is open; at most one for each router
+  uint32_t canvasses_ = 0;
   bool repeated_ = false;  // the wait doubles only once, since this router hands out nothing meanwhile
   bool open_ = false;
   bool rejoined_ = false;  // it is open, but has yet to hear which addresses a stand-in lent

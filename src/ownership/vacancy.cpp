@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "ownership/canvass.hpp"
+
 namespace tidemesh::ownership {
 
 constexpr size_t kHeadroom = 4096;
@@ -40,6 +42,11 @@ bool vacant(const Environment& env, Ipv4 address, Mac phone) {
   return unclaimed(env, address, phone) && !env.lapses().bars(env, address, phone);
 }
 
+bool may_be_vacant(const Environment& env, Ipv4 address, Mac phone) {
+  return unclaimed(env, address, phone) &&
+         (!env.lapses().bars(env, address, phone) || Canvass::can_clear(env, address, phone));
+}
+
 Shortage shortage(const Environment& env, Mac phone) {
   const Ring& ring = env.ring();
   for (uint32_t offset = 0; offset < ring.size(); ++offset) {
@@ -63,7 +70,7 @@ bool vacant(const Environment& env, Ipv4 address, Mac phone, Grade grade) {
   if (grade == Grade::none) return env.ring().shared_with_strangers(address) && vacant(env, address, phone);
   if (env.ring().shared_since(address).has_value() != (grade == Grade::absent) || !may_draw(env, address))
     return false;
-  return vacant(env, address, phone);
+  return grade == Grade::resting ? may_be_vacant(env, address, phone) : vacant(env, address, phone);
 }
 
 // A router that has only just gone may still be drawing from the arcs after its own, however long their

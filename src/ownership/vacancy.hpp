@@ -15,6 +15,8 @@ bool may_keep(const Environment& env, Ipv4 address, Mac phone);
 // For any other: no lease, quarantine or rest keeps the phone from the address.
 bool vacant(const Environment& env, Ipv4 address, Mac phone);
 bool vacant(const Environment& env, Ipv4 address, Mac phone, Grade grade);
+// It is vacant, or a canvass may show that it is.
+bool may_be_vacant(const Environment& env, Ipv4 address, Mac phone);
 
 // For a phone that no router would lend an address.
 Shortage shortage(const Environment& env, Mac phone);

@@ -13,6 +13,7 @@ using table::Claim;
 constexpr int kProbes = 4;
 constexpr Duration kRetry = kAnswerWait / kProbes;
 constexpr Duration kNextLook = 20ms;
+constexpr size_t kClocksAsked = 32;
 
 }  // namespace
 
@@ -37,7 +38,7 @@ Duration Challenges::challenge(Mac phone, Ipv4 address) {
   if (first || (open.upheld && open.began < context_.now - 2 * kLongestWait)) {
     open.question = {address, winner, renewed,
                      ownership::seems_unused(table_.claims().of(winner), address, context_.now),
-                     over_by_wall_clock(*standing.rival)};
+                     over_by_wall_clock(standing.rival->deadline)};
     open.began = context_.now;
     // The caller is in the middle of judging by the table, which a ruling of this router's own would change.
     context_.after(open.retry, 0s, [this, &open] { ask(open); });
@@ -92,21 +93,50 @@ void Challenges::on_message(RouterId /*from*/, const Ruling& ruling) {
   leases_.give_way(ruling.winner, ruling.address, open.loser);
 }
 
-std::optional<bool> Challenges::over_by_wall_clock(const Claim& record) const {
-  const auto time = record.recalled() ? context_.host.outside_time() : std::nullopt;
-  const auto began = time ? eras_.began(record.deadline.era) : std::nullopt;
+std::optional<bool> Challenges::over_by_wall_clock(table::Reading deadline) const {
+  const auto time = deadline.era != 0 ? context_.host.outside_time() : std::nullopt;
+  const auto began = time ? eras_.began(deadline.era) : std::nullopt;
   const auto passed = began ? time->since({.wall = *began, .synchronised = true}) : std::nullopt;
   if (!passed) return std::nullopt;
-  return table::Ticks(record.deadline.stamp) - *passed <= table::kRest + table::kMargin;
+  return table::Ticks(deadline.stamp) - *passed <= table::kRest + table::kMargin;
 }
 
 // Among a thousand routers some clock is always wrong. So only that of either phone's router can call a lease
-// over, and the other can overrule it.
-bool Challenges::over_by_both_clocks(const Challenge& challenge, const Claim& record) const {
-  if (!record.recalled()) return false;
-  const std::optional<bool> here = over_by_wall_clock(record);
-  if (challenge.over) return *challenge.over && here.value_or(true);
-  return here.value_or(false) && host_of(challenge.winner) == kSelf;
+// over, and the others can outvote it.
+bool Challenges::over_by_either_clock(const Challenge& challenge, const Claim& record) const {
+  return record.recalled() && (challenge.over == true || (over_by_wall_clock(record.deadline) == true &&
+                                                          host_of(challenge.winner) == kSelf));
+}
+
+// From all over the fragment, since neighbours may share a time service that is wrong.
+std::vector<RouterId> Challenges::other_clocks(RouterId asker) const {
+  const std::vector<Anchor> all = mesh_.nearest(kMaxAnchors);
+  std::vector<RouterId> found;
+  for (size_t index = 0; index < all.size(); index += 1 + all.size() / kClocksAsked) {
+    if (mesh_.id_of(all[index]) != asker) found.push_back(mesh_.id_of(all[index]));
+  }
+  return found;
+}
+
+// Nothing until half of those that were asked have answered.
+std::optional<bool> Challenges::over_by_most_clocks(const Hearing& hearing, table::Reading deadline) const {
+  if (2 * hearing.clocks.size() < other_clocks(hearing.asker).size()) return std::nullopt;
+  const auto vote = [](std::optional<bool> over) { return int{over == true} - int{over == false}; };
+  int lead =
+      vote(over_by_wall_clock(deadline)) + (hearing.asker == context_.id ? 0 : vote(hearing.question.over));
+  for (const auto& [router, over] : hearing.clocks) lead += vote(over);
+  return lead > 0;
+}
+
+void Challenges::on_message(RouterId from, const AskClock& question) {
+  mesh_.send_routed(
+      from, encode(ClockSays{question.address, question.winner, over_by_wall_clock(question.deadline)}));
+}
+
+void Challenges::on_message(RouterId from, const ClockSays& answer) {
+  const auto found = hearings_.find({answer.winner, answer.address});
+  if (found != hearings_.end() && found->second.clocks.size() < kClocksAsked)
+    found->second.clocks[from] = answer.over;
 }
 
 void Challenges::on_message(RouterId from, const Challenge& challenge) {
@@ -123,16 +153,17 @@ void Challenges::on_message(RouterId from, const Challenge& challenge) {
   if (!standing.own || standing.renewed < challenge.renewed) return;
   const table::ClaimList records = table_.claims().of(challenge.winner);
   const bool unused = (challenge.seems_unused && standing.renewed == challenge.renewed) ||
-                      ownership::seems_unused(records, challenge.address, context_.now) ||
-                      over_by_both_clocks(challenge, *standing.own);
+                      ownership::seems_unused(records, challenge.address, context_.now);
+  const bool overdue = !unused && over_by_either_clock(challenge, *standing.own);
   const auto another = [&](const Claim& record) {
     return record.address != challenge.address && record.live(context_.now);
   };
-  if (!unused && std::ranges::none_of(records, another)) return rule(from, challenge, false);
-  hear(from, challenge, !unused);
+  if (!unused && !overdue && std::ranges::none_of(records, another)) return rule(from, challenge, false);
+  hear(from, challenge, unused, overdue ? std::optional(standing.own->deadline) : std::nullopt);
 }
 
-void Challenges::hear(RouterId asker, const Challenge& challenge, bool stands_in_silence) {
+void Challenges::hear(RouterId asker, const Challenge& challenge, bool unused,
+                      std::optional<table::Reading> deadline) {
   std::erase_if(hearings_,
                 [&](const auto& entry) { return entry.second.began < context_.now - kLongestWait; });
   if (hearings_.size() == kMaxOpen) return;
@@ -141,10 +172,16 @@ void Challenges::hear(RouterId asker, const Challenge& challenge, bool stands_in
   hearing.asker = asker;
   hearing.question = challenge;
   if (hearing.answered_from == challenge.address) return rule(asker, challenge, false);
+  for (const RouterId router : deadline ? other_clocks(asker) : std::vector<RouterId>()) {
+    if (!hearing.clocks.contains(router))
+      mesh_.send_routed(router, encode(AskClock{challenge.address, challenge.winner, deadline.value()}));
+  }
   if (hearing.probes == kProbes) {
     const Time last_answer = std::max(hearing.next_probe, hearing.began + kAnswerWait - kRetry / 2);
     if (context_.now < silent_at(context_, last_answer)) return;
-    return rule(asker, challenge, hearing.answered_from || !stands_in_silence);
+    if (hearing.answered_from || !deadline) return rule(asker, challenge, hearing.answered_from || unused);
+    if (const auto over = over_by_most_clocks(hearing, *deadline)) rule(asker, challenge, *over);
+    return;
   }
   if (context_.now < hearing.next_probe) return;
   ++hearing.probes;

@@ -24,6 +24,23 @@ struct Ruling : Challenge {
   auto fields() { return std::tie(address, winner, renewed, gives_way); }
 };
 
+// From the winner's router to others: does your wall clock show that this deadline has passed?
+struct AskClock {
+  static constexpr Topic kTopic = Topic::ask_clock;
+  Ipv4 address;
+  Mac winner;
+  table::Reading deadline;
+  auto fields() { return std::tie(address, winner, deadline.era, deadline.stamp); }
+};
+
+struct ClockSays {
+  static constexpr Topic kTopic = Topic::clock_says;
+  Ipv4 address;
+  Mac winner;
+  std::optional<bool> over;
+  auto fields() { return std::tie(address, winner, over); }
+};
+
 // Keeps a lease that nobody uses from beating one in use. Before a phone is refused or thrown off, the
 // winner's router is asked. If the winner's claim is in doubt, that router asks its phone.
 //
@@ -33,7 +50,7 @@ class Challenges {
   static constexpr Duration kLongestWait = 2s;
   static constexpr size_t kMaxOpen = 1024;
 
-  using Message = std::variant<Challenge, Ruling>;
+  using Message = std::variant<Challenge, Ruling, AskClock, ClockSays>;
   // Whether a location of the address with that tag is the phone's.
   using Names = std::function<bool(table::PhoneTag tag, Mac phone, Ipv4 address)>;
 
@@ -53,6 +70,8 @@ class Challenges {
 
   void on_message(RouterId from, const Challenge& challenge);
   void on_message(RouterId from, const Ruling& ruling);
+  void on_message(RouterId from, const AskClock& question);
+  void on_message(RouterId from, const ClockSays& answer);
 
  private:
   // One that this router has made.
@@ -72,14 +91,19 @@ class Challenges {
     std::optional<Ipv4> answered_from;
     RouterId asker;
     Challenge question;
+    std::map<RouterId, std::optional<bool>> clocks;  // what they say; at most kClocksAsked
   };
 
   std::optional<Anchor> host_of(Mac phone) const;
   Anchor judge_of(const Challenge& question) const;
-  std::optional<bool> over_by_wall_clock(const table::Claim& record) const;
-  bool over_by_both_clocks(const Challenge& challenge, const table::Claim& record) const;
+  std::optional<bool> over_by_wall_clock(table::Reading deadline) const;
+  bool over_by_either_clock(const Challenge& challenge, const table::Claim& record) const;
   void ask(Open& open);
-  void hear(RouterId asker, const Challenge& challenge, bool stands_in_silence);
+  std::vector<RouterId> other_clocks(RouterId asker) const;
+  std::optional<bool> over_by_most_clocks(const Hearing& hearing, table::Reading deadline) const;
+  // In silence the claim gives way if it seems `unused`, or if most clocks show that its `deadline` has
+  // passed.
+  void hear(RouterId asker, const Challenge& challenge, bool unused, std::optional<table::Reading> deadline);
   void rule(RouterId asker, const Challenge& challenge, bool gives_way);
 
   Context& context_;

@@ -220,7 +220,10 @@ Recording record(Mode mode) {
     for (const Buffer& letter :
          {encode(challenge), encode(roaming::Ruling{challenge, true}),
           encode(roaming::Outbid{.address = challenge.address, .version = 999, .held_at_age = 9s}),
-          encode(roaming::Conceded{challenge.address, 999})}) {
+          encode(roaming::Conceded{challenge.address, 999}),
+          encode(ownership::AskQuiet{1, challenge.address, phone(2)}), encode(ownership::Quiet{1, 9s}),
+          encode(roaming::AskClock{challenge.address, challenge.winner, {1, 9}}),
+          encode(roaming::ClockSays{challenge.address, challenge.winner, true})}) {
       const Buffer letters = encode(mesh::Letters{{{.payload = letter}}});
       mesh.apply(0, {.kind = Step::Kind::unicast, .who = 3, .bytes = packet_of(letters)});
     }

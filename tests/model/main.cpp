@@ -26,6 +26,8 @@ const std::map<std::string, Safeguard> kSafeguards{{"reservation", Safeguard::re
                                                    {"dated_grant", Safeguard::dated_grant},
                                                    {"dated_decline", Safeguard::dated_decline},
                                                    {"long_rest", Safeguard::long_rest},
+                                                   {"canvass", Safeguard::canvass},
+                                                   {"kept_word", Safeguard::kept_word},
                                                    {"kept_lapse", Safeguard::kept_lapse},
                                                    {"kept_rank", Safeguard::kept_rank},
                                                    {"remembered_end", Safeguard::remembered_end}};
@@ -56,6 +58,7 @@ int run(int count, char** arguments) {
   budget("--waits", bounds.budget.waits);
   budget("--ages", bounds.budget.ages);
   app.add_flag("--resident", bounds.resident, "One phone starts with a lease");
+  app.add_flag("--full", bounds.full, "So does a second, and no address is free")->needs("--resident");
   app.add_flag("--late", bounds.late, "That lease has a second left");
   app.add_flag("--newcomer", bounds.newcomer, "One router has yet to start");
   app.add_flag("--apart", bounds.apart, "One router starts cut off");

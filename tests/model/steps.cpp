@@ -207,10 +207,10 @@ void Steps::of_the_network() const {
     const auto to = world_.running(pending.to);
     const auto from = world_.running(pending.from);
     if (!to || (from ? !world_.joined(*from, *to) : world_.cut_off == to)) continue;
-    static constexpr std::array kMessages{"router {} gets a Borrow",   "router {} gets a Loan",
-                                          "router {} gets a GiveBack", "router {} gets an Introduce",
-                                          "router {} gets a Welcome",  "router {} gets a Recall",
-                                          "router {} gets an Unused"};
+    static constexpr std::array kMessages{
+        "router {} gets a Borrow",     "router {} gets a Loan",      "router {} gets a GiveBack",
+        "router {} gets an Introduce", "router {} gets a Welcome",   "router {} gets a Recall",
+        "router {} gets an Unused",    "router {} gets an AskQuiet", "router {} gets a Quiet"};
     static constexpr std::array kOthers{"", "router {} saves a claim", "router {} has a claim witnessed",
                                         "router {} saves a loan", "router {} reads an ending"};
     const char* what = pending.kind == Pending::Kind::message ? kMessages.at(pending.message.index())
@@ -391,6 +391,8 @@ World first_world(const Bounds& bounds) {
     settle(world, bounds);
   }
   if (bounds.resident) request(world, bounds, 0, 0, Kind::commit, std::nullopt);
+  settle(world, bounds);
+  if (bounds.full) request(world, bounds, 1, 1, Kind::commit, std::nullopt);
   settle(world, bounds);
   if (bounds.resident) world.phones[0].lease->resident = true;
   if (bounds.apart) world.cut_off = 0;

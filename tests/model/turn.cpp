@@ -82,15 +82,6 @@ void Turn::update_routes() {
   }
 }
 
-// Only after a cut does a router know that it is behind. News in a whole fragment may be on its way unseen.
-bool Turn::in_step() const {
-  for (Index other = 0; other < kRouters; ++other) {
-    const auto news = [&](const Claim& record) { return is_news(world_, other, index_, record); };
-    if (bounds_.unheard && std::ranges::any_of(world_.routers[other]->table, news)) return false;
-  }
-  return ready();
-}
-
 table::ClaimList Turn::claims_at(Ipv4 address) const {
   return select(router_->table, [&](const Claim& record) { return record.address == address; });
 }
@@ -144,7 +135,10 @@ void Turn::note_loan(const Loan& loan) {
 void Turn::send(RouterId to, const ownership::Message& message) {
   const auto* loan = std::get_if<Loan>(&message);
   if (loan != nullptr && loan->verdict >= Loan::Verdict::backed && borrow) note_loan(*loan);
-  if (loan != nullptr && loan->verdict == Loan::Verdict::lent) world_.history.stand_in_lent = true;
+  // A late renewal whose steward is heard keeps its address even from a phone that names it.
+  const bool consulted = bounds_.late && !bounds_.apart && bounds_.budget.timeouts == 0;
+  if (loan != nullptr && loan->verdict == Loan::Verdict::lent && !consulted)
+    world_.history.stand_in_lent = true;
   if (std::holds_alternative<ownership::Recall>(message)) {
     if (world_.left.recalls == 0) return;
     --world_.left.recalls;

@@ -35,7 +35,6 @@ class Turn final : public ownership::Environment {
   bool caught_up() const override { return true; }
   bool ready() const override { return router_->ready; }
   bool renews() const override { return true; }
-  bool in_step() const override;
   // No invariant rests on the second, and the search reaches a stand-in sooner without it.
   bool keeps(Safeguard safeguard) const override {
     return bounds_.without != safeguard && safeguard != Safeguard::owner_first;

@@ -46,6 +46,7 @@ struct Bounds {
   Budget budget;
   bool resident = false;   // the first phone starts with a lease that every router knows
   bool late = false;       // that lease has a second left
+  bool full = false;       // the second phone starts with a lease too, on the other address
   bool newcomer = false;   // the second address's owner has yet to start for the first time
   bool apart = false;      // the first router has been cut off for a while
   bool stranded = false;   // the first phone starts with a lease that only that router knows

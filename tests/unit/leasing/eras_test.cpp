@@ -353,12 +353,12 @@ TEST_F(OneClock, ShortensNoRunningLeaseThoughTheWallClockJumps) {
 }
 
 // The firm lease's phone sleeps through the merge at router 9, and its rival is at router 0.
-struct OneWrongClock : OneClock, testing::WithParamInterface<size_t> {};
+struct WrongClocks : OneClock, testing::WithParamInterface<std::set<size_t>> {};
 
-TEST_P(OneWrongClock, AmongRightOnesCostsNoFirmLeaseItsAddress) {
+TEST_P(WrongClocks, AmongRightOnesCostNoFirmLeaseItsAddress) {
   for (size_t index = 0; index < posts.size(); ++index) {
     posts[index].clock = [this, index] {
-      const Duration error = index == GetParam() ? wall_error : 0s;
+      const Duration error = GetParam().contains(index) ? wall_error : 0s;
       return OutsideTime{now().time_since_epoch() + error, synchronised, boot, now().time_since_epoch()};
     };
   }
@@ -375,7 +375,8 @@ TEST_P(OneWrongClock, AmongRightOnesCostsNoFirmLeaseItsAddress) {
   EXPECT_TRUE(lease(9, *gone).holder);
 }
 
-INSTANTIATE_TEST_SUITE_P(AtEitherPhonesRouter, OneWrongClock, testing::Values(0, 9));
+INSTANTIATE_TEST_SUITE_P(AtEitherPhonesRouterOrBoth, WrongClocks,
+                         testing::ValuesIn(std::vector<std::set<size_t>>{{0}, {9}, {0, 9}, {0, 7, 8, 9}}));
 
 // In a split, a firm lease runs out during a power cut, and its rival's does not.
 struct RightClocks : Street {
@@ -424,6 +425,19 @@ TEST_F(RightClocks, LetNoDeadLeaseThrowItsRivalOff) {
   roam(*rival, 11);
   run(10s);
   EXPECT_EQ(rival->deauthentications, 0);
+  EXPECT_TRUE(hosts(11, *rival));
+}
+
+TEST_F(RightClocks, OutvoteThoseThatAreBehind) {
+  merge_in_the_dark();
+  for (const size_t index : {0, 1, 5, 10})
+    posts[index].clock = [this] {
+      return OutsideTime{now().time_since_epoch() - 1min, true, boot, now().time_since_epoch()};
+    };
+  run(3s);
+  roam(*rival, 11);
+  run(10s);
+  EXPECT_EQ(rival->thrown_off, 0);
   EXPECT_TRUE(hosts(11, *rival));
 }
 

@@ -20,20 +20,74 @@ struct LapsedLease : Counter {
     rules.lapses.on_spent(*this, lease);
   }
   bool free_for(Mac phone) const { return vacant(*this, lease.address, phone); }
+  // It is the only address that no lease has.
+  void fill_the_pool() {
+    chosen.pool = {*parse_prefix("100.64.0.0/28")};
+    seats = Ring(chosen.pool.first_leasable(), chosen.pool.leasable_count(), kSelf);
+    seats.on_route(kOther, true, time);
+    lease.address = address_of(kSelf);
+    start();
+    run_out();
+    for (uint32_t offset = 1; offset < seats.size(); ++offset)
+      claims.push_back({table::until_for(time, 1h), address_of(kSelf, offset), 7, 7, 0, kHolder});
+  }
+  void answer(Duration quiet) {
+    rules.on_message(*this, kOther, Quiet{take<AskQuiet>().at(0).number, quiet});
+    pass(0s);
+  }
 
   Claim lease{table::until_for(time, 1min), address_of(kSelf), 7, 7, 0, kHolder, Claim::State::firm};
   bool behind = false;
 };
 
-TEST_F(LapsedLease, FreesItsAddressAfterSecondsIfEveryRouterIsHeard) {
+TEST_F(LapsedLease, FreesItsAddressAfterSecondsOnceEveryRouterHasSaidThatItIsOver) {
+  fill_the_pool();
+  ask(Kind::commit);
+  EXPECT_THAT(acks, IsEmpty());
+  answer(table::kRest);
+  EXPECT_THAT(acks, SizeIs(1));
+}
+
+TEST_F(LapsedLease, FreesItLikewiseForAPhoneThatWishesForIt) {
+  start();
   run_out();
-  EXPECT_TRUE(free_for(kPhone));
+  ask(Kind::discover, lease.address);
+  answer(table::kRest);
+  EXPECT_THAT(offers, testing::ElementsAre(lease.address));
+}
+
+TEST_F(LapsedLease, KeepsItWhileARouterInReachIsSilent) {
+  fill_the_pool();
+  ask(Kind::discover);
+  pass(15s);
+  EXPECT_THAT(offers, IsEmpty());
+}
+
+TEST_F(LapsedLease, KeepsItIfAnAnswerDoesNotReachBackToTheQuestion) {
+  fill_the_pool();
+  ask(Kind::discover);
+  pass(2s);
+  answer(1s);
+  EXPECT_THAT(offers, IsEmpty());
+  EXPECT_EQ(shortage, Shortage::resting);
+}
+
+TEST_F(LapsedLease, IsNotCalledOverByARouterThatHasARenewalOrIsBehind) {
+  claims.push_back(lease);
+  rules.on_message(*this, kOther, AskQuiet{1, lease.address, kPhone});
+  EXPECT_EQ(take<Quiet>().at(0).lasted, 0s);
+  time = lease.lapses() + 3s;
+  rules.on_message(*this, kOther, AskQuiet{2, lease.address, kPhone});
+  EXPECT_EQ(take<Quiet>().at(0).lasted, 3s);
+  behind = true;
+  rules.on_message(*this, kOther, AskQuiet{3, lease.address, kPhone});
+  EXPECT_THAT(sent, IsEmpty());
 }
 
 TEST_F(LapsedLease, KeepsItForMinutesInAnyCaseIfLeasesAreThatLong) {
   chosen.lease = 3min;
   run_out();
-  EXPECT_FALSE(free_for(kPhone));
+  EXPECT_FALSE(vacant(*this, lease.address, kPhone, Grade::resting));
 }
 
 TEST_F(LapsedLease, KeepsItForItsOwnPhoneForMinutesWhileARouterIsAway) {
@@ -53,17 +107,14 @@ TEST_F(LapsedLease, KeepsItBeforeTheTableHasFreedItsRecord) {
   EXPECT_FALSE(free_for(kPhone));
 }
 
-TEST_F(LapsedLease, KeepsItUntilThatRouterHasBeenBackForAWhileAndItsNewsIsIn) {
+TEST_F(LapsedLease, KeepsItUntilThatRouterHasBeenBackForAWhile) {
   seats.on_route(kOther, false, time);
   run_out();
   seats.on_route(kOther, true, time);
   time += 9s;
-  EXPECT_FALSE(free_for(kPhone));
+  EXPECT_FALSE(vacant(*this, lease.address, kPhone, Grade::resting));
   time += 1s;
-  behind = true;
-  EXPECT_FALSE(free_for(kPhone));
-  behind = false;
-  EXPECT_TRUE(free_for(kPhone));
+  EXPECT_TRUE(vacant(*this, lease.address, kPhone, Grade::resting));
 }
 
 TEST_F(LapsedLease, IsReadFromTheDiskAtAStart) {
@@ -75,7 +126,6 @@ TEST_F(LapsedLease, IsReadFromTheDiskAtAStart) {
 
 TEST_F(LapsedLease, IsToldToTheRouterThatTakesItsArcOver) {
   lease.address = address_of(kOther);
-  behind = true;
   run_out();
   rules.on_message(*this, kOther, Introduce{});
   const Welcome welcome = take<Welcome>().at(0);
@@ -87,7 +137,8 @@ TEST_F(LapsedLease, IsToldToTheRouterThatTakesItsArcOver) {
 
 // It may have had the address across a split, so it is served. The lease that ran out here would still win.
 TEST_F(LapsedLease, LeavesAnotherPhoneThatNamesTheAddressWithNoGeneration) {
-  routes_to_ten = behind = true;
+  chosen.lease = 3min;
+  routes_to_ten = true;
   start();
   run_out();
   ask(Kind::init_reboot, lease.address);
@@ -99,14 +150,8 @@ TEST_F(LapsedLease, LeavesAnotherPhoneThatNamesTheAddressWithNoGeneration) {
 }
 
 TEST_F(LapsedLease, IsNamedAsTheReasonForWhichAPhoneWaits) {
-  chosen.pool = {*parse_prefix("100.64.0.0/28")};
-  seats = Ring(chosen.pool.first_leasable(), chosen.pool.leasable_count(), kSelf);
-  lease.address = address_of(kSelf);
-  behind = true;
-  start();
-  run_out();
-  for (uint32_t offset = 1; offset < seats.size(); ++offset)
-    claims.push_back({table::until_for(time, 1h), address_of(kSelf, offset), 7, 7, 0, kHolder});
+  chosen.lease = 3min;
+  fill_the_pool();
   ask(Kind::commit);
   EXPECT_THAT(acks, IsEmpty());
   EXPECT_EQ(shortage, Shortage::resting);

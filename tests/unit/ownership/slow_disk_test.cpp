@@ -45,10 +45,23 @@ TEST_F(SlowDisk, APhoneThatReconnectsIsToldTheTimeThatItsLeaseHasLeft) {
   EXPECT_GT(standing(kPhone, address_of(kSelf)).lapses, time + 59min);
 }
 
-TEST_F(SlowDisk, NoTimeIsToldThatOnlyADiskVouchesFor) {
+TEST_F(SlowDisk, ALeaseThatOnlyADiskVouchesForIsToldForHalfAMinute) {
   start();
   claims = {{table::until_for(time, 40min), address_of(kSelf), 7, 7, 0, kPhone, Claim::State::firm}};
   claims[0].deadline = reading_at(claims[0].until);
+  ask(Kind::init_reboot, address_of(kSelf));
+  pass(2400ms);
+  EXPECT_THAT(acks, testing::IsEmpty());
+  pass(200ms);
+  EXPECT_THAT(acks, testing::ElementsAre(30s));
+  finish_the_first_save();
+  EXPECT_TRUE(standing(kPhone, address_of(kSelf)).own.value().running());
+}
+
+TEST_F(SlowDisk, NoTimeIsToldOfALeaseThatWasReleased) {
+  start();
+  const Claim lease{table::until_for(time, 40min), address_of(kSelf), 7, 7, 0, kPhone, Claim::State::firm};
+  claims = {table::released(lease, reading_at(lease.until))};
   ask(Kind::init_reboot, address_of(kSelf));
   pass(5s);
   EXPECT_THAT(acks, testing::IsEmpty());

@@ -5,7 +5,7 @@ namespace {
 
 // Two phones are given one address across a split. The one at router 0 has it firmly.
 struct Challenges : Street {
-  Challenges() : Street(12) {
+  explicit Challenges(bool ipv6 = false) : Street(12, ipv6) {
     cut(9);
     run(10s);
     winner = &join(1, kShared, 0);
@@ -47,6 +47,24 @@ TEST_F(Challenges, ASleeperThatHasTakenAnotherLeaseGivesWayThoughItsRouterHasRes
   run(10s);
   merge();
   EXPECT_TRUE(rival_keeps_it());
+}
+
+struct DualStackChallenges : Challenges {
+  DualStackChallenges() : Challenges(true) {}
+};
+
+// Beyond the split it is idle, and so looks like a phone that has only IPv6.
+TEST_F(DualStackChallenges, ASleeperKeepsItsAddressThoughItHasALaterLeaseForItsPrefix) {
+  winner->awake = false;
+  winner->on_ipv6_probe = [&] { send(*winner, answer_solicitation(winner->mac)); };
+  roam(*winner, 10);
+  send(*winner, solicit_router(winner->mac));
+  ASSERT_TRUE(run_until(15s, [&] { return !posts[10].router->leases(winner->mac).empty(); }));
+  ASSERT_NE(posts[10].router->leases(winner->mac).at(0).address, kShared);
+  winner->on_ipv6_probe = nullptr;
+  merge();
+  EXPECT_TRUE(lease(11, *winner).holder);
+  EXPECT_GT(rival->thrown_off, 0);
 }
 
 TEST_F(Challenges, AWinnerThatAnswersFromItsEarlierLeaseKeepsIt) {
