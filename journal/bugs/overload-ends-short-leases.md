@@ -35,6 +35,11 @@ Letters would get through far more often if the routers' own traffic kept to a l
 **A new lease that is renumbered.** A phone can also reconnect at a router that has yet to hear of its lease, while the steward is silent. It gives up after 5 s, and gets another address.
 That is [a limit](../limits-of-leases.md): the phone looks like one that names a stale address, which the steward has just lent to another.
 
+## A steward whose disk hangs
+
+The explorer then found a fourth wait (`--delays` 72007237). A steward said nothing until its loan was saved, or had failed to be, which takes 5 to 10 s on a disk that hangs. A phone that had walked across a split gave its lease up.
+A loan stands though its save fails, so for an address that is in use the steward now waits only 1 s (`named-address-at-a-steward-whose-disk-hangs`).
+
 ## A lease from a disk, on a slow disk
 
 A phone that reconnects was told its time left after 2.5 s, but [not if only a disk vouched for it](renewal-waits-for-the-table.md), since that claim may yet be cut short. It then gave its lease up.

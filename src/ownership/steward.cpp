@@ -13,6 +13,7 @@ constexpr size_t kPage = 40;
 constexpr size_t kSecondChoices = 64;
 // Nearly every loan has been used or given back by then.
 constexpr Duration kUsualLoan = 20s;
+constexpr Duration kSlowDisk = 1s;
 // For a canvass that decides only whether a lease may be firm at once.
 constexpr Duration kWorthBacking = 500ms;
 
@@ -131,7 +132,7 @@ std::optional<Ipv4> Steward::draw(Environment& env, const Borrow& borrow, Grade 
 void Steward::on_message(Environment& env, RouterId from, const Borrow& borrow) {
   const auto same = [&](const Lent& lent) { return lent.borrower == from && lent.ticket == borrow.ticket; };
   if (const auto lent = std::ranges::find_if(loans_, same); lent != loans_.end())
-    return ask_again(env, *lent);
+    return ask_again(env, *lent, borrow.in_use);
   end_loans(env, [](const Lent& /*lent*/) { return false; });
   if (borrow.address && !env.ring().contains(*borrow.address)) return;
   const bool mine = !borrow.address || env.ring().steward(*borrow.address, env.now()) == env.self();
@@ -240,7 +241,9 @@ void Steward::lend(Environment& env, RouterId to, const Borrow& borrow, Ipv4 add
 }
 
 // The borrower's repeats drive the canvass, which so needs no timer.
-void Steward::ask_again(Environment& env, Lent& lent) {
+void Steward::ask_again(Environment& env, Lent& lent, bool in_use) {
+  // A loan stands though its save fails, and a phone that is using the address cannot wait to learn that.
+  lent.saved |= in_use && !lent.canvass && env.now() >= lent.overdue - kUsualLoan + kSlowDisk;
   if (!lent.canvass) return lent.tell(env);
   if (lent.canvass->hopeless(env, lent.resting ? table::kRest : kWorthBacking))
     return end_canvass(env, lent, false);

@@ -73,7 +73,7 @@ class Steward {
   void recall_overdue(Environment& env);
   bool make_room(Environment& env, size_t more);
   void lend(Environment& env, RouterId to, const Borrow& borrow, Ipv4 address);
-  void ask_again(Environment& env, Lent& lent);
+  void ask_again(Environment& env, Lent& lent, bool in_use);
   void end_canvass(Environment& env, Lent& lent, bool cleared);
   void save(Environment& env, const Lent& lent);
   template <typename Over>
