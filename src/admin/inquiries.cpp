@@ -10,7 +10,7 @@ std::shared_ptr<const Inquiries::Result> Inquiries::ask(const std::string& query
   return result;
 }
 
-void Inquiries::send(const std::string& query, Of whom, std::shared_ptr<Result> result, Time deadline,
+void Inquiries::send(const std::string& query, Of whom, const std::shared_ptr<Result>& result, Time deadline,
                      bool last) {
   echo_.ask({.query = query}, false, deadline - context_.now, [=, this](const Echo::Result& wave) {
     result->answers.merge(answers_in(wave.rows));

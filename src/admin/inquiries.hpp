@@ -32,7 +32,8 @@ class Inquiries {
   std::function<Buffer(const std::string& query)> answer = [](const std::string&) { return Buffer(); };
 
  private:
-  void send(const std::string& query, Of whom, std::shared_ptr<Result> result, Time deadline, bool last);
+  void send(const std::string& query, Of whom, const std::shared_ptr<Result>& result, Time deadline,
+            bool last);
 
   Context& context_;
   Echo& echo_;

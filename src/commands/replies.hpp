@@ -40,6 +40,13 @@ inline Answer paged(size_t count, std::function<std::string(size_t)> lines_of, s
   };
 }
 
+inline Answer with_head(std::string head, Answer body) {
+  return [head = std::move(head), body = std::move(body)](std::string& out) mutable {
+    out += std::exchange(head, {});
+    return body(out);
+  };
+}
+
 // Runs `make` once `ready` says so.
 inline Reply when(std::function<bool()> ready, std::function<Answer()> make) {
   return Reply::later(

@@ -89,15 +89,15 @@ Totals Bookkeeper::reading() {
 void Bookkeeper::count(Time now) {
   const WallTime wall = wall_now();
   days_.count(wall, reading());
-  const Duration until_midnight = floor<days>(wall) + days(1) - wall;
-  due_ = now + std::min(kCountEvery, until_midnight);
+  const Day today = floor<days>(wall);
+  due_ = now + std::min<Duration>(kCountEvery, today + days(1) - wall);
   // A day that is over is then whole on the disk.
-  if (until_midnight < kCountEvery) save_at_ = std::min(save_at_, due_);
+  if (std::exchange(today_, today) != today) save_at_ = now;
 }
 
 void Bookkeeper::save() {
-  save_at_ = os::now() + kSaveEvery;
   count(os::now());
+  save_at_ = os::now() + kSaveEvery;
   disk_.save(path_, days_.file());
 }
 
@@ -123,48 +123,21 @@ Period Period::of(const Json& request, Day today) {
 
 std::string Period::query() const { return fmt::format("{}{} {}", kQuery, date_of(first), date_of(last)); }
 
-Answer report_lines(Period period, WallTime asked, const Roster::List& routers,
-                    const std::map<RouterId, Buffer>& answers) {
-  struct Line {
-    uint32_t hardware;
-    std::string name;
-    bool up;
-    Buffer answer;
-  };
-  std::vector<Line> lines;
-  std::map<uint32_t, const Roster::Entry*> listed;
-  for (const Roster::Entry& entry : routers.entries) listed[entry.row.hardware] = &entry;
-  std::map<uint32_t, const Roster::Entry*> missing = listed;
-  for (const auto& [router, answer] : answers) {
-    const Roster::Entry* entry = listed[router.hardware()];
-    lines.push_back({router.hardware(), entry != nullptr ? entry->row.name : "", true, answer});
-    missing.erase(router.hardware());
-  }
-  for (const auto& [hardware, entry] : missing) lines.push_back({hardware, entry->row.name, entry->up, {}});
-  const size_t count = lines.size() + 1;
-  return paged(
-      count,
-      [=, lines = std::move(lines)](size_t index) {
-        if (index == 0) return line_of({{"first", date_of(period.first)}, {"last", date_of(period.last)}});
-        const Line& router = lines[index - 1];
-        Json line{{"id", short_id(router.hardware)},
-                  {"name", router.name.empty() ? Json() : Json(router.name)}};
-        Reader in(router.answer);
+Answer report_lines(Period period, WallTime asked, const Roster::List& routers, const Answers& answers) {
+  return with_head(
+      line_of({{"first", date_of(period.first)}, {"last", date_of(period.last)}}),
+      lines_by_router(routers, answers, [=](Reader& in) {
         const WallTime clock{Seconds(in.u32())};
         const Totals totals = Totals::read(in);
-        line["state"] = in.ok() ? "answered" : router.up ? "silent" : "unheard";
-        if (!in.ok()) return line_of(line);
         const int64_t due_ms = (std::min<WallTime>(clock, period.last + days(1)) - period.first) / 1ms;
-        line.update(
-            {{"visitors", totals.visitors},
-             {"bytes_down", totals.bytes_down},
-             {"bytes_up", totals.bytes_up},
-             {"histogram", totals.roams},
-             {"unrecorded_s", std::max<int64_t>(due_ms - static_cast<int64_t>(totals.recorded_ms), 0) / 1000},
-             {"clock_ahead_s", (clock - asked) / 1s}});
-        return line_of(line);
-      },
-      kPageLines / 2);
+        return Json{
+            {"visitors", totals.visitors},
+            {"bytes_down", totals.bytes_down},
+            {"bytes_up", totals.bytes_up},
+            {"histogram", totals.roams},
+            {"unrecorded_s", std::max<int64_t>(due_ms - static_cast<int64_t>(totals.recorded_ms), 0) / 1000},
+            {"clock_ahead_s", (clock - asked) / 1s}};
+      }));
 }
 
 }  // namespace tidemesh::shell

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "commands/replies.hpp"
-#include "commands/roster.hpp"
+#include "commands/answers.hpp"
 #include "history/daily_totals.hpp"
 
 namespace tidemesh::shell {
@@ -29,6 +28,7 @@ class Bookkeeper {
   DailyTotals days_;
   Totals bytes_;
   Totals on_interface_;
+  Day today_ = std::chrono::floor<std::chrono::days>(wall_now());
   Time due_;
   Time save_at_;
 };
@@ -46,7 +46,6 @@ struct Period {
 };
 
 // The period, and then a line for each router.
-Answer report_lines(Period period, WallTime asked, const Roster::List& routers,
-                    const std::map<RouterId, Buffer>& answers);
+Answer report_lines(Period period, WallTime asked, const Roster::List& routers, const Answers& answers);
 
 }  // namespace tidemesh::shell

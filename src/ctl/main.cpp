@@ -162,6 +162,7 @@ void declare_commands(CLI::App& app, Json& request) {
                           "Any router's radios, links and faults, and the likeliest cause of bad service"),
        "what", "Its name or id")
       ->required();
+  app.add_subcommand("top", "The phones and routers that use the most");
   app.add_subcommand("topology", "Routers and links, as a NetJSON NetworkGraph");
   text(app.add_subcommand("find", "Where a phone is, since when, and which borders it leaves by"), "what",
        "An IP or MAC address")

@@ -465,6 +465,29 @@ std::string format_report(const Json& report) {
   return aligned(rows);
 }
 
+std::string format_top(const std::vector<Json>& routers) {
+  constexpr size_t kListed = 10;
+  std::multimap<Json, Row, std::greater<>> phones;
+  std::multimap<Json, Row, std::greater<>> read;
+  for (const Json& router : routers) {
+    const std::string name = name_or_id(router, "name", "id");
+    if (const Json kbps = router.value("kbps", Json()); !kbps.is_null())
+      read.emplace(kbps, Row{name, cell(kbps)});
+    for (const Json& phone : router.value("busiest", Json()))
+      phones.emplace(phone.at("kbps"),
+                     Row{cell(phone.at("address")), cell(phone.at("phone")), name, cell(phone.at("kbps"))});
+  }
+  const auto table = [](const auto& ranked, const Row& heading) {
+    std::vector<Row> rows{heading};
+    for (const auto& [kbps, row] : ranked) rows.push_back(row);
+    rows.resize(std::min(rows.size(), kListed + 1));
+    return aligned(rows);
+  };
+  const size_t unread = routers.size() - read.size();
+  return table(phones, {"ADDRESS", "PHONE", "ROUTER", "KBIT/S"}) + '\n' + table(read, {"ROUTER", "KBIT/S"}) +
+         (unread == 0 ? "" : "\nMISSING  no reading from " + counted(unread, "router") + '\n');
+}
+
 std::string format_update(const Json& progress) {
   if (progress.is_null()) return "No router in reach has heard of an update.\n";
   const int wave = progress.at("wave");
@@ -508,6 +531,7 @@ std::string format_answer(const std::string& command, const std::vector<Json>& l
         cell(lines.at(0).at("switching")), cell(lines.at(0).at("left_behind")), cell(lines.at(0).at("down")));
   }
   if (command == "update") return format_update(lines.at(0));
+  if (command == "top") return format_top(lines);
   if (command == "report") return format_report(lines.at(0));
   if (command == "trace") return format_trace(lines);
   if (command != "find" && command != "show") return format_list(command, lines);

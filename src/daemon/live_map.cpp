@@ -9,18 +9,12 @@ constexpr std::string_view kPage =
 #include "generated/live_map.inc"
     ;
 
-Answer with_head(Answer body) {
-  return [body = std::move(body), begun = false](std::string& out) mutable {
-    if (!std::exchange(begun, true)) out = http_head("application/x-ndjson", std::nullopt);
-    return body(out);
-  };
-}
-
 Reply over_http(const Reply& reply) {
-  if (reply.answer) return {with_head(reply.answer)};
-  return Reply::later([awaited = reply.awaited] {
+  const std::string head = http_head("application/x-ndjson", std::nullopt);
+  if (reply.answer) return {with_head(head, reply.answer)};
+  return Reply::later([head, awaited = reply.awaited] {
     Answer answer = awaited();
-    return answer ? with_head(std::move(answer)) : nullptr;
+    return answer ? with_head(head, std::move(answer)) : nullptr;
   });
 }
 

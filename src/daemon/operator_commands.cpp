@@ -4,7 +4,6 @@
 
 #include "base/chore.hpp"
 #include "commands/confirmation.hpp"
-#include "commands/show.hpp"
 #include "commands/signed_orders.hpp"
 #include "daemon/http.hpp"
 #include "linux/io/state_files.hpp"
@@ -18,6 +17,7 @@ namespace {
 constexpr size_t kPageRouters = 16;
 // A neighbour could pretend for ever to have more records.
 constexpr Duration kLongestCatchUp = 8s;
+constexpr std::string_view kShowQuery = "show ";
 constexpr const char* kHistory = "/history";
 constexpr const char* kCompletedSwitch = "/completed";
 
@@ -173,6 +173,7 @@ std::optional<Reply> OperatorCommands::on_request(const std::string& command, co
   if (command == "routers") return surveyed(false, [this] { return routers(); });
   if (command == "topology") return surveyed(true, [this] { return topology(); });
   if (command == "report") return report(request);
+  if (command == "top") return inquire("top", admin::Inquiries::Of::all, top_lines);
   if (command == "show") return show(request.value("what", ""));
   if (command == "trace") return trace(request.value("what", ""));
   if (command == "history") return history(request);
@@ -225,9 +226,8 @@ Reply OperatorCommands::surveyed(bool links, std::function<Answer()> make) {
               std::move(make));
 }
 
-Reply OperatorCommands::inquire(
-    const std::string& query, admin::Inquiries::Of whom,
-    std::function<Answer(const Roster::List&, const std::map<RouterId, Buffer>&)> make) {
+Reply OperatorCommands::inquire(const std::string& query, admin::Inquiries::Of whom,
+                                std::function<Answer(const Roster::List&, const Answers&)> make) {
   const auto result = admin().survey.inquiries.ask(query, whom);
   if (!result) return {failure("too many questions to the district are under way; ask again")};
   return when([this, result, links = whom == admin::Inquiries::Of::one_router,
@@ -235,7 +235,29 @@ Reply OperatorCommands::inquire(
               [this, result, make = std::move(make)] { return make(*roster_.list(), result->answers); });
 }
 
+Usage OperatorCommands::usage() const {
+  Usage usage{0};
+  for (const auto& [mac, phone] : airwaves->phones()) {
+    usage.kbps.value() += phone.kbps;
+    usage.busiest.push_back({phone.kbps, mac});
+  }
+  if (usage.busiest.empty() && router_.status().phones != 0) return {};
+  std::erase_if(usage.busiest, [](const Usage::Phone& phone) { return phone.kbps == 0; });
+  std::ranges::sort(usage.busiest, std::greater(), &Usage::Phone::kbps);
+  usage.busiest.resize(std::min(usage.busiest.size(), Usage::kMostPhones));
+  for (Usage::Phone& phone : usage.busiest) {
+    for (const LeaseView& lease : router_.leases(phone.mac)) {
+      if (lease.holder) phone.address = lease.address;
+    }
+  }
+  return usage;
+}
+
 Buffer OperatorCommands::answer_to(const std::string& query) {
+  if (Writer out; query == "top") {
+    wire::put(out, usage());
+    return out.take();
+  }
   if (query.starts_with(Period::kQuery)) return bookkeeper_.answer(query);
   const std::string word = query.starts_with(kShowQuery) ? query.substr(kShowQuery.size()) : "";
   if (word.empty() || (word != config_.settings.name && !is_id(word, id_.hardware()))) return {};

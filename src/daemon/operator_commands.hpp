@@ -8,6 +8,7 @@
 #include "commands/trace_lines.hpp"
 #include "daemon/bans.hpp"
 #include "daemon/config.hpp"
+#include "linux/airwaves.hpp"
 #include "router/router.hpp"
 #include "upgrade/hold_watch.hpp"
 
@@ -43,7 +44,9 @@ class OperatorCommands {
   // For Prometheus, over HTTP.
   Reply targets(const Prefix& management, uint16_t port);
 
-  std::function<Json()> whole_status;  // for another router's `show`
+  // For other routers' `show` and `top`.
+  std::function<Json()> whole_status;
+  const os::Airwaves* airwaves = nullptr;
 
  private:
   admin::Admin& admin() { return router_.admin(os::now()); }
@@ -54,7 +57,8 @@ class OperatorCommands {
   Reply surveyed(bool links, std::function<Answer()> make);
   // Puts the query to the district, and surveys it meanwhile.
   Reply inquire(const std::string& query, admin::Inquiries::Of whom,
-                std::function<Answer(const Roster::List&, const std::map<RouterId, Buffer>&)> make);
+                std::function<Answer(const Roster::List&, const Answers&)> make);
+  Usage usage() const;
   Buffer answer_to(const std::string& query);
   Reply report(const Json& request);
   Reply show(const std::string& word);

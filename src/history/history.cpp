@@ -2,7 +2,6 @@
 
 #include "admin/admin.hpp"
 #include "linux/io/disk.hpp"
-#include "linux/io/text.hpp"
 #include "table/clock.hpp"
 
 namespace tidemesh::shell {
@@ -11,11 +10,6 @@ namespace {
 constexpr Duration kTidyEvery = 30min;
 // A slow disk then still gives an answer in time, from fewer days.
 constexpr Duration kHurryAfter = 7s;
-
-std::string boot_id(const Router& router) {
-  const std::string id(os::trim(os::read_text_if_there("/proc/sys/kernel/random/boot_id")));
-  return id.empty() ? to_string(router.status().id) : id;
-}
 
 Recorder::Lease lease_of(const LeaseView& view) {
   // A generation is a reading of the clock, unless it is 0.
@@ -46,7 +40,7 @@ History::History(os::EventLoop& loop, std::string folder, std::chrono::days rete
       may_erase_(std::move(may_erase)),
       pool_(pool),
       router_(router),
-      files_(std::move(folder), boot_id(router)),
+      files_(std::move(folder), kernel_boot_id().empty() ? to_string(router.status().id) : kernel_boot_id()),
       recorder_(pool,
                 {[&router](Ipv4 first, uint32_t count) { return running_leases(router, first, count); },
                  router.admin().views.routed, std::move(reach), router.admin().views.settled,

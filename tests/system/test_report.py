@@ -1,5 +1,6 @@
 """`tidemeshctl report`: its totals are right, or it says what is missing."""
 
+import json
 import re
 import struct
 import time
@@ -15,13 +16,16 @@ DAY_S = 86_400
 
 
 def set_clocks(time_of_day_s: float, *routers: Router) -> date:
-    """For their next daemons, on a day long from now. Gives that day."""
+    """For their daemons, which may be running, on a day long from now. Gives that day."""
     day = 25_000
     offset_ns = int((day * DAY_S + time_of_day_s - time.time()) * 1e9)
     for router in routers:
-        (router.folder / "clock").write_bytes(struct.pack("qqqdq", 0, 0, offset_ns, 0, 0))
-        router.program = ["env", f"LD_PRELOAD={BUILD}/lab/libclocks.so",
-                          f"TIDEMESH_LAB_CLOCK={router.folder}/clock", BUILD / "tidemeshd"]
+        path = router.folder / "clock"
+        earlier_ns = struct.unpack("qqqdq", path.read_bytes())[2] if path.exists() else 0
+        with path.open("r+b" if path.exists() else "wb") as clock:
+            clock.write(struct.pack("qqqdq", earlier_ns, time.time_ns(), offset_ns, 0, 0))
+        router.program = ["env", f"LD_PRELOAD={BUILD}/lab/libclocks.so", f"TIDEMESH_LAB_CLOCK={path}",
+                          BUILD / "tidemeshd"]
     return date(1970, 1, 1) + timedelta(day)
 
 
@@ -42,7 +46,6 @@ def walk(phone: Phone, *routers: Router) -> None:
 
 
 def arrive(net: Network, name: str, at: Router, *others: Router) -> Phone:
-    """Its kernel sends nothing unasked, so each roam is one of the test's."""
     phone = net.phone(name, at)
     phone.lease()
     for router in others:
@@ -63,8 +66,10 @@ def test_totals_are_right_through_a_restart_and_a_split(net: Network) -> None:
 
     report = a.ctl("report", "today")
     assert (report["visitors"], roams(report)) == (2, {"r0": 0, "r1": 1, "r2": 2})
-    assert all(download.received < report[way] < 1.2 * download.received for way in ["bytes_down", "bytes_up"])
-    assert {router["name"] for router in report["routers"] if router["bytes_down"] > 2e6} == {"r1"}
+    counted = [json.loads(router.run("ip -json -stats link show br-guest"))[0]["stats64"] for router in routers]
+    for way, side in [("bytes_down", "tx"), ("bytes_up", "rx")]:
+        assert download.received < report[way] <= sum(each[side]["bytes"] for each in counted)
+    assert max(report["routers"], key=lambda router: int(router["bytes_down"]))["name"] == "r1"
     assert all(abs(router["seconds"] - DAY_S / 2) < 60 for router in report["missing"])
     metrics = c.ctl("metrics")["text"]
     assert 'tidemesh_roam_seconds_bucket{le="10"} 2\n' in metrics
@@ -92,14 +97,11 @@ def test_a_power_cut_keeps_yesterday_and_shows_as_a_gap_in_today(net: Network) -
     net.start(a, b)
     phone = arrive(net, "phone", a, b)
     walk(phone, b)
-    for router in [a, b]:
-        router.stop()
-    yesterday = str(set_clocks(DAY_S - 5, a, b))
-    saved = (b.folder / "state/totals").read_bytes()
-    net.start(a, b)
-    wait_for("midnight's save", lambda: (b.folder / "state/totals").read_bytes() != saved)
-    wait_for("a new day", lambda: bool(a.ctl("report")["first"] == yesterday))
-    before = a.ctl("report")
+    before = a.ctl("report", "today")
+    assert not (b.folder / "state/totals").exists()
+    yesterday = str(set_clocks(DAY_S, a, b))
+    assert a.ctl("report")["first"] == yesterday
+    wait_for("midnight's save", (b.folder / "state/totals").exists)
     assert (before["visitors"], roams(before)) == (1, {"r0": 0, "r1": 1})
     walk(phone, a, b)
     assert roams(a.ctl("report", yesterday, "today")) == {"r0": 1, "r1": 2}
@@ -111,11 +113,13 @@ def test_a_power_cut_keeps_yesterday_and_shows_as_a_gap_in_today(net: Network) -
     net.settle(a, b)
     after, today = a.ctl("report"), a.ctl("report", "today")
     assert (after["visitors"], roams(after)) == (1, roams(before))
-    assert roams(today) == {"r0": 1, "r1": 0} and missing(today)["r1"] == "unrecorded"
+    gaps = {router["name"]: router["unrecorded_s"] for router in today["routers"]}
+    assert roams(today) == {"r0": 1, "r1": 0} and gaps["r1"] >= gaps["r0"] + 2
+    assert missing(today)["r1"] == "unrecorded"
     assert "recorded only a part: r1 (" in a.run(CTL, "report", "today")
 
 
-def test_a_paused_router_comes_first_and_a_roam_off_a_dead_one_is_unconfirmed(net: Network) -> None:
+def test_a_routers_pause_is_timed_and_a_roam_off_a_dead_one_is_unconfirmed(net: Network) -> None:
     a, b, c = routers = net.line(3)
     set_clocks(DAY_S / 2, *routers)
     net.start(*routers)
@@ -123,12 +127,13 @@ def test_a_paused_router_comes_first_and_a_roam_off_a_dead_one_is_unconfirmed(ne
     walk(phone, b)
     with c.paused():
         phone.roam(c)
-        time.sleep(2.1)
+        time.sleep(0.35)
     wait_for("the late roam", lambda: bool(sum(c.ctl("status")["roam_histogram"]) == 1))
     net.settle(*routers)
-    worst = a.ctl("report", "today")["routers"][0]
-    assert (worst["name"], worst["roams"]["over_2s"]) == ("r2", 1)
-    assert re.search(r"worst +r2: 1; .* 1 over 2 s", a.run(CTL, "report", "today"))
+    ranked = {router["name"]: router["roams"] for router in a.ctl("report", "today")["routers"]}
+    excess = [figures["excess_ms"] for figures in ranked.values()]
+    assert ranked["r2"]["p50_ms"] > 320 and excess == sorted(excess, reverse=True)
+    assert re.search(r"worst +r2: 1; .* 1 over 50 ms", a.run(CTL, "report", "today"))
 
     c.kill()
     walk(phone, a)

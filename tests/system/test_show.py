@@ -2,11 +2,12 @@
 
 import json
 import re
+import time
 from typing import Any
 
 import pytest
 
-from rig import BUILD, SOURCE, Network, Router, wait_for
+from rig import BUILD, GATEWAY, SOURCE, Network, Router, wait_for
 from rig.access_point import AccessPoint
 from rig.border import add_border, add_internet
 from rig.wifi import Town
@@ -22,7 +23,7 @@ def shown(desk: Router, name: str) -> Any:
 
 def wait_for_cause(desk: Router, name: str, words: str) -> None:
     wait_for(f"{name} to show {words!r}",
-             lambda: words in desk.attempt(CTL, "show", name).stdout.splitlines()[-1])
+             lambda: words in desk.attempt(CTL, "show", name).stdout.rpartition("\n\n")[2])
 
 
 def test_show_names_each_cause_through_a_split_and_a_restart(net: Network) -> None:
@@ -76,6 +77,18 @@ def test_a_replaced_router_is_shown_twice_and_forgotten_by_name(net: Network) ->
     assert shown(desk, "pier-7")["status"]["id"] == new.ctl("status")["id"]
 
 
+def test_top_says_which_routers_it_has_no_reading_from(net: Network) -> None:
+    desk, wired, far = routers = net.line(3)
+    net.start(*routers)
+    net.phone("phone", wired).lease()
+    desk.ctl("routers")
+    far.kill()
+    expected = [("r0", "answered", 0), ("r1", "answered", None), ("r2", "unheard", None)]
+    wait_for("each router's line", lambda: expected == [
+        (line["name"], line["state"], line.get("kbps")) for line in desk.ctl("top")])
+    assert "MISSING  no reading from 2 routers" in desk.run(CTL, "top")
+
+
 @pytest.mark.parametrize("word, cause", [("r7", 'no router has the name or id "r7"'), ("", "from 1 to 6"),
                                          ("x" * 200, "from 1 to 6")], ids=["unknown", "empty", "long"])
 def test_a_bad_name_is_refused(net: Network, word: str, cause: str) -> None:
@@ -115,8 +128,8 @@ def test_a_real_radios_signal_and_losses_reach_the_desk(net: Network) -> None:
     town.start()
     desk, lamp, _ = town.routers
     server, phone = town.phone("server", desk), town.phone("phone", lamp)
-    server.lease()
-    phone.lease()
+    server.lease(renew=True)
+    phone.lease(renew=True)
     server.spawn("ping", "ping", "-i", "0.05", phone.address)
 
     def radio() -> Any:
@@ -125,6 +138,19 @@ def test_a_real_radios_signal_and_losses_reach_the_desk(net: Network) -> None:
     wait_for("a reading", lambda: bool(radio()["lost"] == 0), timeout=60)
     assert -70 < radio()["signal_dbm"] < 0 and not radio()["poor"]
     assert re.search(r"radio +wlan0, channel 6.*, 1 active phone, -\d+ dBm", desk.run(CTL, "show", "r1"))
+    large, began = server.spawn("large", "ping", "-i", "0.05", "-s", "1000", GATEWAY), time.monotonic()
+
+    def ranking() -> list[tuple[str, int]]:
+        rows = re.findall(r"^(100\S+) +\S+ +r\d +(\d+)$", desk.run(CTL, "top"), re.M)
+        return [(address, int(kbps)) for address, kbps in rows]
+
+    def within_a_tenth() -> bool:
+        """Of what ping itself counts, both ways, with the small pings and without 802.11's headers."""
+        kbps = 2 * (1028 + 84) * 8 / 1000 * large.output().count("bytes from") / (time.monotonic() - began)
+        return 0.9 * kbps < ranking()[0][1] < 1.1 * kbps
+
+    wait_for("the large pings", lambda: time.monotonic() > began + 10 and within_a_tenth(), timeout=60)
+    assert [address for address, _ in ranking()] == [server.address, phone.address]
     phone.radio.tune(1 << 20)
     wait_for("losses", lambda: bool(radio()["lost"] > 0.3), timeout=60)
     print(desk.run(CTL, "show", "r1"))
