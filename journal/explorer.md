@@ -269,3 +269,44 @@ its control is weak. **Four are not traced at all, and the three marked † are 
 | 20017327, 20044535; 20033908; 20029709 s | A phone has no internet for 1.0 s; a phone waits for an address; a connection is reset. | | Not traced |
 
 Each of the ten fuzzers also ran on seed 20000000 for 3 minutes, or 15 for `mesh`, and found nothing. On so busy a machine `store` made only 2,594 runs, and `mesh` 3,753.
+
+## Fresh seeds for 0.6
+
+Of 57,250 seeds from 71000000 and 72000000, 119 failed. One lost a lease, and none had a duplicate, a loop, a crash or a wrong answer outside connections. `--exits` was not run.
+
+| Commit | The full mix | `--conflicts` | `--sleepers` | `--delays` | `--slow` | Failed |
+|---|---|---|---|---|---|---|
+| 7f93b176 | 5,800 | 3,850 | 3,850 | 3,850 | 1,900 | 55 |
+| c0f70178 | 3,600 | 2,450 | 2,450 | 2,400 | 1,200 | 28 |
+| 02de919e | 3,050 | 2,000 | 2,000 | 2,000 | 1,050 | 19 |
+| 2d641445 | 1,250 | 850 | 800 | 800 | 400 | 14 |
+| f41d7190 | 2,300 | 1,550 | 1,550 | 1,550 | 750 | 1 |
+| f23b4ba7 | 1,200 | 800 | 800 | 800 | 400 | 2 |
+
+In 96, only `connection_kept` broke. A model sorted the other 23. Those marked † are matched by their message and faults alone. In the tables, c is `--conflicts`, d `--delays`, e `--exits`, p `--sleepers` and s `--slow`.
+
+| Seeds | What happens | Verdict |
+|---|---|---|
+| 72007237 d | A phone gives up a lease from across a split, since its steward's disk hangs on the loan. | A loss, fixed in 275cec75 |
+| 72000813 p | A new location takes 3 s a hop. | [Fixed](bugs/held-logs-wait-for-each-other.md) |
+| 71007201, 71013473, 71013705, 71013749, 71018993, 71021953, 71030202, all d | With no border, one phone reaches none of hundreds of others, for up to 229 s. | The lab's fault, as was guessed of 20007718. Its phones remembered 16 neighbours, asked again for each probe, and ran into the limit on ARP. All hold with Linux's 1,024. |
+| 71001252 c, 71003892, 71004453 d, 71036537† | In a tight pool after a merge, a loser waits 15 s or more for an address. | Open: `loser-waits-for-loans-to-other-phones`. Which loans those are was not traced. The last one's router names absent routers instead. |
+| 71020489 d, 71024227† d, 71026227† d, 72000023†, 72014088† c, 72016465† d | A lease stays tentative among ten. | Like `former-owner-that-knew-its-heir`: the first shrinks to a lost disk beside an absent router. Two lose no disk, so they may be something else. |
+| 71008374 | With no NAT, a call loses 1 s as a far border's provider fails. | The check expects only near borders: `call-by-a-far-border-whose-provider-fails` |
+| 71010857 | Packets are lost for 2.5 s after a restart behind a thin link. It holds at 2 Mbit/s. | Open: `restart-behind-a-thin-slow-link` |
+| 71031413† s | A crowd behind a thin link is reached late. | Known |
+| 71033667 | A phone loses 1.5 s while a border with a dead provider restarts. | Open: `border-with-a-dead-provider-restarts` |
+
+These had been listed as not traced:
+
+| Seed | What happens | Verdict |
+|---|---|---|
+| 8800074 e | A phone is recalled as its last probe leaves. | [Fixed](bugs/last-probe-has-no-time.md) |
+| 5000075 e | Rolling restarts keep a router from being ready for 15 s after a blackout, so its loser is not thrown off. It holds without them. | Only late. `address_kept` no longer breaks, and which change mended that was not traced. The shrunk file fails on one other seed in 40, and was not kept. |
+| 62000323 c | The same for 7.4 s, beside a router's first start. | Only late: `loser-beside-a-first-start-after-a-blackout` |
+| 99 d | Links of 200 kbit/s and 174 ms are full. Control traffic takes 62% of the worst, with thousands of alarms. It holds at 2 Mbit/s, where control takes as many bytes. | An outage: `checks-fill-a-link-that-turns-thin-and-slow` |
+| 61002478 | A location stalls just after a cut, among rolling restarts. | Like `link-fails-while-the-way-round-restarts`, to which kind it shrinks |
+| 63000124 | It fails at 614b0ee7, and its shrunk file still does. The default route moves in 0.8 s, but packets are lost for 2.2 s. | An outage: `no-way-out-for-two-seconds-after-a-provider-fails` |
+| 62001847 p | It fails at 614b0ee7. A location takes 3 s for each of three hops, and eight holds go unanswered. | Only late. Whether the logs waited for each other or for the paused router was not traced. |
+
+`tables_equal` also broke once under `--exits`, by the check's fault. A router had repeated a location for a change of exits, 0.6 s before the end and behind slow links. The check now allows a repeat of the last 5 s.
