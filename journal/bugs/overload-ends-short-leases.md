@@ -16,7 +16,7 @@ The lab had missed most of this, since a slow link lengthens the 4 s that a requ
 The router cannot tell which is coming. But in the first the address still rests for 3 minutes beyond the claim that others have, and the phone keeps its packets. A new phone has nothing to lose, and still waits.
 
 **What failed.** With a quarter of the time left for ten routers, three scenarios with slow links promoted nothing. With three fifths, one still never did, since every ballot was too slow. So a late ballot now serves the next renewal, for as long as it would have served its own.
-A phone that asked in its last second got no time for a ballot at all, and 14 seeds of 2,300 missed a promotion. Haste cannot save such a lease, so it waits as before.
+A phone that asked in its last second got no time for a ballot at all, and 12 seeds of 2,300 missed a promotion. Haste cannot save such a lease, so it waits as before.
 
 **The check.** `small_fragment` now allows a tentative renewal over slow links, if the phone had waited for half of its time. It also allows one after 3 s where the lease need not be known.
 
@@ -24,8 +24,8 @@ A phone that asked in its last second got no time for a ballot at all, and 14 se
 
 | Overload | `lease_s` | Leases that ran out before | After |
 |---|---|---|---|
-| 48 kbit/s | 30 | 802 | 200 |
-| 48 kbit/s | 60 | 396 | 33 |
+| 48 kbit/s | 30 | 802 | 237 |
+| 48 kbit/s | 60 | 396 | 42 |
 | 48 kbit/s | 120 | 41 | 7 |
 | 48 kbit/s | 3,600 | 0 | 0 |
 | 400 times slower | 30 | 663 | 209 |
