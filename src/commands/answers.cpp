@@ -90,7 +90,8 @@ Answer show_lines(const std::string& word, const std::optional<Prefix>& manageme
   }
   if (text.empty())
     return once(line_of(
-        {{"error", fmt::format(R"(no router has the name or id "{}"; `routers` lists them)", word)}}));
+        {{"error",
+          fmt::format(R"(no router is known here by the name or id "{}"; `routers` lists them)", word)}}));
   return once(text.append(kEnd));
 }
 

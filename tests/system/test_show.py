@@ -89,7 +89,7 @@ def test_top_says_which_routers_it_has_no_reading_from(net: Network) -> None:
     assert "MISSING  no reading from 2 routers" in desk.run(CTL, "top")
 
 
-@pytest.mark.parametrize("word, cause", [("r7", 'no router has the name or id "r7"'), ("", "from 1 to 6"),
+@pytest.mark.parametrize("word, cause", [("r7", 'by the name or id "r7"'), ("", "from 1 to 6"),
                                          ("x" * 200, "from 1 to 6")], ids=["unknown", "empty", "long"])
 def test_a_bad_name_is_refused(net: Network, word: str, cause: str) -> None:
     routers = net.line(2)
