@@ -185,7 +185,12 @@ class Life {
     if (wait_ == nullptr || wait_->t - wait_->silence != event.t - event.silence) return false;
     // Between two keep-alives the phone may have gone unreported to its exit, for all that a router knows.
     const Ledger& ledger = inquiry_.ledger;
-    if (!is_tcp(event) && event.t - wait_->t > kReachLimit &&
+    const auto is_way_out = [&](RouterIndex border) {
+      return inquiry_.scenario.routers[border].uplink &&
+             timeline_.together(border, place(event.t), event.t, event.t);
+    };
+    if (!is_tcp(event) && event.t - wait_->t > kReachLimit && !inquiry_.scenario.layer2_updates &&
+        std::ranges::none_of(all_routers(inquiry_.scenario), is_way_out) &&
         ledger.stay_at(event.phone, wait_->t) == ledger.stay_at(event.phone, event.t))
       return false;
     for (Duration t = wait_->t; t <= event.t; t += kLook) {

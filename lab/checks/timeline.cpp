@@ -174,8 +174,8 @@ void Timeline::follow_links() {
       std::ranges::for_each(edges(router), hit, &Truth::Edge::link);
   }
   std::ranges::stable_sort(faults_, {}, &Fault::t);
-  // Radios lose as much by themselves, and routers must bear it.
-  constexpr Duration kShortestSilence = 100ms;
+  // A router that waited for a round trip over it would make a new flow late, if it had been cut instead.
+  constexpr Duration kShortestSilence = kReachLimit / 2;
   std::vector<LinkSpec> links = scenario_.links;
   for (const Step& step : scenario_.steps) {
     for (const LinkChange& change : step.links) {

@@ -63,7 +63,6 @@ ConnectionTracking::Ends ConnectionTracking::ends_of(const Packet& packet, bool 
 
 ConnectionTracking::State ConnectionTracking::see(Time now, const Packet& packet, bool outward,
                                                   bool may_begin) {
-  // A datagram flow is a stream, and kept longer, once it has been answered and has lasted this long.
   if (now >= listed_at_ + 60s) list(now);
   const bool tcp = packet.protocol == Protocol::tcp;
   const Ends ends = ends_of(packet, outward);

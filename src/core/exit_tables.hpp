@@ -25,7 +25,9 @@ struct Stops {
   size_t listed = kMost;                                   // the rest are tried only if these lack the flow
   std::optional<ExitId> opens;                             // for a new TCP connection, or a DNS question
   uint32_t revision = 0;                                   // datagram flows tour again when it changes
-  bool alone = false;  // there is no other border, so packets go unwrapped
+  bool alone = false;   // there is no other border, so packets go unwrapped
+  bool onward = false;  // from the last, a tour goes on to every border with a higher id
+  boost::container::static_vector<ExitId, kMost> awaited;  // a flow that knows one keeps to it
   bool operator==(const Stops&) const = default;
 };
 
@@ -34,8 +36,9 @@ using ExitPlan = std::array<Stops, 2>;  // IPv6, then IPv4
 struct ExitOutlook {
   std::array<bool, 2> any_in_reach{};  // IPv6, then IPv4
   bool several = false;
-  bool translated = false;  // by some border, in IPv4
-  Time lost_at;             // when a border last ceased to be fit for new flows
+  bool translated = false;                           // by some border, in IPv4
+  std::array<std::optional<ExitId>, 2> next_border;  // by id, after this router
+  Time lost_at;                                      // when a border last ceased to be fit for new flows
 };
 
 // As bpf::fingerprint_of makes it.

@@ -13,8 +13,9 @@ using table::ExitList;
 constexpr Duration kSpread = 5s;
 // And a merge has, after which the borders have said what the list lacks.
 constexpr Duration kMerge = 10s;
-// For which a flow is owed its exit.
-constexpr Duration kLongestSplit = 35s;
+// For which a flow is owed its exit, and that with the time to hear of its return.
+constexpr Duration kOwed = 30s;
+constexpr Duration kLongestSplit = kOwed + kSpread;
 // Daemons that restart together are ready within so long of each other.
 constexpr Duration kStagger = 3s;
 constexpr Duration kLongestBetweenAsks = 2min;
@@ -55,8 +56,8 @@ const ExitPlan* Lists::plan_of(Ipv4 address) const {
   return found != guests_.end() ? &found->second.plan : nullptr;
 }
 
-Lists::Listed* Lists::find(Guest& guest, ExitId exit) {
-  const auto found = std::ranges::find(guest.list, ExitList::name_of(exit), &Listed::name);
+Lists::Listed* Lists::find(Guest& guest, Name name) {
+  const auto found = std::ranges::find(guest.list, name, &Listed::name);
   return found != guest.list.end() ? &*found : nullptr;
 }
 
@@ -69,9 +70,9 @@ std::vector<ExitId> Lists::borders_of(const Listed& listed) const {
 }
 
 bool Lists::is_live(const Listed& listed) {
-  return std::ranges::any_of(borders_of(listed), [&](ExitId exit) {
-    return outlook_.live(exit, true) || outlook_.live(exit, false);
-  });
+  return listed.name == ExitList::kEvery || std::ranges::any_of(borders_of(listed), [&](ExitId exit) {
+           return outlook_.live(exit, true) || outlook_.live(exit, false);
+         });
 }
 
 void Lists::on_arrived(Ipv4 address, Mac phone, bool newcomer) {
@@ -81,11 +82,14 @@ void Lists::on_arrived(Ipv4 address, Mac phone, bool newcomer) {
   for (size_t place = 0; place < last.exits.size() && !last.retired && !newcomer; ++place) {
     const Listed listed{last.exits[place], now + kSpread - table_.age(last), now};
     // A router that has just started may be about to hear of it.
-    if (!borders_of(listed).empty() || now < context_.started + kLongestSplit) guest.list.push_back(listed);
+    if (listed.name == ExitList::kEvery || !borders_of(listed).empty() ||
+        now < context_.started + kLongestSplit)
+      guest.list.push_back(listed);
   }
   // A blackout loses locations, but not leases. The phone's connections have hung since it began.
   const std::optional<table::Claim> lease = table_.standing(phone, address).own;
-  if (!last.known() && lease && lease->recalled()) guest.arrived = Time::min();
+  if (!last.known() && lease && lease->recalled() && now < context_.started + kOwed)
+    guest.arrived = Time::min();
   // Locations do not outlast a restart of every router in reach, and 0.5.1 has no lists at all.
   if (const auto served = served_before_.extract(address)) {
     for (const ExitId exit : served.mapped().value_or(std::vector<ExitId>{})) add(guest, exit, true);
@@ -128,14 +132,14 @@ ExitList Lists::publish(Ipv4 address) {
 // One that is `needed` takes the place of one that is lost: for good if possible, or else the latest, which
 // has the youngest flows. If that returns with flows, it says so.
 bool Lists::add(Guest& guest, ExitId exit, bool needed) {
-  if (find(guest, exit) != nullptr) return true;
+  if (find(guest, ExitList::name_of(exit)) != nullptr) return true;
   const auto live = [&](const Listed& listed) { return is_live(listed); };
   if (!needed && (guest.list.size() >= ExitList::kMost - 1 ||
                   std::cmp_greater_equal(std::ranges::count_if(guest.list, live), kMostByChoice)))
     return false;
   if (guest.list.size() == ExitList::kMost) {
     const auto lost = std::ranges::min_element(guest.list, {}, [&](const Listed& listed) {
-      Time lost_at = context_.now - kLongestSplit;
+      Time lost_at = listed.name == ExitList::kEvery ? kNever : context_.now - kLongestSplit;
       for (const ExitId each : borders_of(listed)) lost_at = std::max(lost_at, outlook_.stopped_at(each));
       return std::tuple(lost_at == kNever, lost_at > context_.now - kLongestSplit,
                         guest.list.data() - &listed);
@@ -179,9 +183,22 @@ Stops Lists::stops_for(Ipv4 address, Guest& guest, bool v4) {
   std::vector<ExitId> unattended;
   for (const Listed& listed : guest.list) {
     for (const ExitId exit : borders_of(listed)) {
-      if (outlook_.live(exit, v4))
+      if (outlook_.live(exit, v4)) {
         borders_.serves(exit, v4) ? add_stop(stops, exit) : unattended.push_back(exit);
+      }
+      if (const Time until = outlook_.awaited_until(exit, v4); until > context_.now) {
+        if (stops.awaited.size() < Stops::kMost) stops.awaited.push_back(exit);
+        guest.replan_at = std::min(guest.replan_at, until);
+      }
     }
+  }
+  if (find(guest, ExitList::kEvery) != nullptr && outlook_.border_after({}, v4)) {
+    stops.borders.resize(1);
+    unattended.resize(std::min(unattended.size(), Stops::kMost - 3));
+    for (const ExitId exit : unattended) add_stop(stops, exit);
+    stops.borders.push_back(outlook_.border_after({}, v4).value());
+    stops.onward = true;
+    return stops;
   }
   // Their routes may be out of date, and probes have tried only the way from the best border and back.
   const auto pass_best = [&](size_t still_to_come) {
@@ -194,18 +211,18 @@ Stops Lists::stops_for(Ipv4 address, Guest& guest, bool v4) {
   for (const ExitId exit : unattended) add_stop(stops, exit);
   if (by_best) pass_best(0);
   // A tour to one that is still starting is lost, so a flow that no other has waits.
-  std::vector<ExitId> awaited;
+  std::vector<ExitId> starting;
   if (guest.blind_until > context_.now && outlook_.translated(v4) && !outlook_.alone()) {
     for (const auto& [exit, saved] : borders_.remembered()) {
-      if (!borders_.serves(exit, v4) || !outlook_.live(exit, v4)) awaited.push_back(exit);
+      if (!borders_.serves(exit, v4) || !outlook_.live(exit, v4)) starting.push_back(exit);
     }
   }
-  if (stops.borders.empty() && !awaited.empty()) add_stop(stops, awaited.front());
+  if (stops.borders.empty() && !starting.empty()) add_stop(stops, starting.front());
   if (stops.borders.empty()) return stops;
   stops.opens = stops.opens.value_or(stops.borders.front());
   stops.listed = stops.borders.size();
   stops.alone = outlook_.alone() && stops.borders.size() == 1;
-  if (awaited.empty() && (guest.wide_until <= context_.now || !unattended.empty())) return stops;
+  if (starting.empty() && (guest.wide_until <= context_.now || !unattended.empty())) return stops;
   std::vector<std::pair<uint32_t, ExitId>> nearest;
   for (const mesh::Borders::Entry& entry : borders_.all()) {
     if (borders_.serves(entry.exit, v4) && outlook_.live(entry.exit, v4))
@@ -213,13 +230,19 @@ Stops Lists::stops_for(Ipv4 address, Guest& guest, bool v4) {
   }
   std::ranges::sort(nearest);
   for (const auto& [metric, exit] : nearest) add_stop(stops, exit);
-  for (const ExitId exit : awaited) add_stop(stops, exit);
+  for (const ExitId exit : starting) add_stop(stops, exit);
   return stops;
 }
 
 void Lists::replan(Ipv4 address, Guest& guest) {
   const Time now = context_.now;
   ExitPlan plan;
+  guest.replan_at = kNever;
+  // A border that it stands for would have said so again by now.
+  if (const Listed* every = find(guest, ExitList::kEvery)) {
+    guest.replan_at = every->chosen + kLongestSplit;
+    if (guest.replan_at <= now) guest.list.erase(guest.list.begin() + (every - guest.list.data()));
+  }
   for (const bool v4 : {true, false}) {
     if (!v4 && !context_.settings.pool.ipv6) continue;
     const Stops& last = guest.plan.at(v4 ? 1 : 0);
@@ -230,13 +253,14 @@ void Lists::replan(Ipv4 address, Guest& guest) {
                                 exit) != 0;
     };
     const std::span listed(stops.borders.data(), std::min(stops.listed, stops.borders.size()));
-    stops.revision = last.revision + (std::ranges::all_of(listed, was_listed) ? 0 : 1);
+    const bool same =
+        stops.onward ? last.onward && outlook_.changed_at() < now : std::ranges::all_of(listed, was_listed);
+    stops.revision = last.revision + (same ? 0 : 1);
     if (last.borders.empty()) continue;
     for (const ExitId exit : {last.borders.front(), last.opens.value()}) {
-      if (Listed* was_chosen = find(guest, exit)) was_chosen->chosen = now;
+      if (Listed* was_chosen = find(guest, ExitList::name_of(exit))) was_chosen->chosen = now;
     }
   }
-  guest.replan_at = kNever;
   for (const Time until : {guest.wide_until, guest.blind_until}) {
     if (until > now) guest.replan_at = std::min(guest.replan_at, until);
   }
@@ -257,15 +281,15 @@ void Lists::on_message(RouterId from, const Unlisted& report) {
   for (const Ipv4 address : report.phones) {
     const auto found = guests_.find(address);
     if (found == guests_.end() || !context_.settings.pool.leasable(address)) continue;
-    if (!add(found->second, exit, true)) {
-      // Some of those in its way may have no flows left.
-      found->second.ask_at = context_.now;
-      continue;
+    Guest& guest = found->second;
+    const Name name = add(guest, exit, true) ? ExitList::name_of(exit) : ExitList::kEvery;
+    if (name == ExitList::kEvery) {
+      Listed* every = find(guest, name);
+      *(every != nullptr ? every : &guest.list.back()) = {name, Time::min(), context_.now};
     }
-    replan(address, found->second);
+    replan(address, guest);
     const table::Location location = table_.location(address);
-    if (!location.known() || location.anchor != kSelf || location.exits.has(ExitList::name_of(exit)))
-      continue;
+    if (!location.known() || location.anchor != kSelf || location.exits.has(name)) continue;
     context_.count("exits.lists_republished");
     table_.publish_location(address, location.version, context_.settings.lease, location.phone,
                             publish(address));
@@ -280,7 +304,7 @@ void Lists::on_message(RouterId from, const Idle& answer) {
     if (found == guests_.end()) continue;
     Guest& guest = found->second;
     replan(address, guest);
-    const Listed* listed = find(guest, from.hardware());
+    const Listed* listed = find(guest, ExitList::name_of(from.hardware()));
     if (listed == nullptr || listed->chosen > asked - kSpread) continue;
     guest.list.erase(guest.list.begin() + (listed - guest.list.data()));
     replan(address, guest);

@@ -49,7 +49,7 @@ class Lists {
   struct Listed {
     Name name = 0;
     Time spread_at = kNever;  // when every router must have heard that it is listed
-    Time chosen;              // when it last took new flows
+    Time chosen;              // when it last took new flows, or had to stand for a border that has some
   };
 
   // NOLINTNEXTLINE(bugprone-exception-escape): as for Stops
@@ -65,7 +65,7 @@ class Lists {
     ExitPlan plan;
   };
 
-  static Listed* find(Guest& guest, ExitId exit);
+  static Listed* find(Guest& guest, Name name);
   std::vector<ExitId> borders_of(const Listed& listed) const;
   bool is_live(const Listed& listed);
   bool add(Guest& guest, ExitId exit, bool needed);

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kProbeEvery = 100ms;
 constexpr Duration kRestAfterAnswer = 200ms;
 constexpr unsigned kMostUnanswered = 5;
+// Routes come back within so long over a link whose delay has jumped by under a second.
+constexpr Duration kLongestFalseLoss = 4s;
 // A kernel cannot tell that its provider has died, so its word counts only for so long.
 constexpr Duration kLongestWithoutDaemon = 30s;
 
@@ -36,6 +38,18 @@ Outlook::Fitness Outlook::fitness(ExitId exit, bool v4) const {
   const auto found = known_.find(exit);
   return found != known_.end() && borders_.serves(exit, v4) ? found->second.fitness.at(v4 ? 1 : 0)
                                                             : Fitness::none;
+}
+
+Time Outlook::awaited_until(ExitId exit, bool v4) {
+  const Time stopped = stopped_at(exit);
+  const bool unexplained = stopped != kNever && (!borders_.find(exit)->anchor || live(exit, v4));
+  return unexplained ? stopped + kLongestFalseLoss : Time::min();
+}
+
+std::optional<ExitId> Outlook::border_after(std::optional<ExitId> exit, bool v4) const {
+  const auto found = std::ranges::find_if(
+      known_, [&](const auto& each) { return each.first > exit && keeps_flows(each.first, v4); });
+  return found != known_.end() ? std::optional(found->first) : std::nullopt;
 }
 
 Time Outlook::whole_since(bool v4) const {
@@ -122,8 +136,12 @@ void Outlook::on_borders_changed() {
   }
   const auto unlisted = [&](ExitId exit) { return !known_.contains(exit); };
   several_ = known_.size() + std::ranges::count_if(borders_.absent(), unlisted) > 1;
-  tables_.set_outlook(
-      {{borders_.best(false).has_value(), borders_.best(true).has_value()}, several_, translated_, lost_at_});
+  const ExitId own = context_.id.hardware();
+  tables_.set_outlook({{borders_.best(false).has_value(), borders_.best(true).has_value()},
+                       several_,
+                       translated_,
+                       {border_after(own, false), border_after(own, true)},
+                       lost_at_});
   tell_watchers();
 }
 

@@ -17,6 +17,10 @@ class Outlook {
   bool keeps_flows(ExitId exit, bool v4) const { return fitness(exit, v4) != Fitness::none; }
   // It is fit for new flows: only distance makes another the best.
   bool welcomes(ExitId exit, bool v4) const { return fitness(exit, v4) == Fitness::new_flows; }
+  // Until when a known border that has stopped without a word may only be restarting, or behind a slow link.
+  Time awaited_until(ExitId exit, bool v4);
+  // Of those that keep flows, the one with the lowest id above that.
+  std::optional<ExitId> border_after(std::optional<ExitId> exit, bool v4) const;
   bool alone() const { return !several_; }
   // A connection of that family would be reset if it left by another border.
   bool translated(bool v4) const { return v4 && translated_; }

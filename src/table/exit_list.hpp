@@ -13,8 +13,10 @@ class ExitList {
   using Name = uint16_t;
   static constexpr int kNameBits = 12;
   static constexpr size_t kMost = Stops::kMost;
+  // Stands for all borders, in a list that has no room for one.
+  static constexpr Name kEvery = (1 << kNameBits) - 1;
 
-  static Name name_of(ExitId border) { return (border ^ border >> kNameBits) % kNameMask + 1; }
+  static Name name_of(ExitId border) { return (border ^ border >> kNameBits) % (kEvery - 1) + 1; }
 
   ExitList() = default;
   // The first name is in the lowest bits.

@@ -72,6 +72,8 @@ struct Stops {
   static constexpr __u32 kMost = 5;
   // Beside an exit: a tour ends before it, if an earlier stop has the flow.
   static constexpr __u32 kIfUnknown = 2 * kExit;
+  // In place of the remaining exits: each stop names the next, which is its Steering::next_border.
+  static constexpr __u32 kOnward = 4 * kExit;
 
   __attribute__((always_inline)) bool has(__u32 exit) const {
     __u64 count = 0;
@@ -79,10 +81,18 @@ struct Stops {
     return exit != 0 && count != 0;
   }
 
+  __attribute__((always_inline)) bool awaits(__u32 exit) const {
+    __u64 count = 0;
+    for (const __u32 each : awaited) count += is_below(each ^ exit, 1);
+    return count != 0;
+  }
+  __attribute__((always_inline)) bool goes_onward() const { return borders[kMost - 1] == kOnward; }
+
   __u32 borders[kMost];  // and then zeros; a new datagram flow takes the first
   __u32 opens;           // the one of them that a new TCP connection or a question takes
   __u32 revision;        // a datagram flow tours again when this changes
   __u32 alone;           // the first is the only border, so the default route leads to it
+  __u32 awaited[kMost];  // they have only just stopped, so a flow that knows one keeps to it
 };
 
 // Of one phone.
@@ -222,6 +232,7 @@ struct Notes {
 // The exits' part of Tables.
 struct Steering {
   __u32 in_reach[2];      // whether any border is: IPv6, then IPv4
+  __u32 next_border[2];   // the live one with the next higher id, or 0
   __u32 has_peers;        // the district has more than one
   __u32 adopts_ipv4;      // no border translates, so any may take up a TCP connection
   __u32 marks_from;       // an earlier Binding::marked may name a border that has been lost since

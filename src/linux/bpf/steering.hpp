@@ -100,8 +100,9 @@ INLINE __u32 course_of_datagram(const Packet& packet, const Stops& stops, Hint& 
   if (stranded) refuse_here(hint, now);
   // A kernel with no border in sight may still have the way to one, as after a restart.
   if (stops.borders[0] == 0) return hint.ended ? kEnded : hint.confirmed * hint.exit;
+  if (hint.confirmed && stops.awaits(hint.exit)) return hint.exit;
   if (hint.confirmed && hint.revision == stops.revision && now - hint.used < kLifeOfHint &&
-      stops.has(hint.exit))
+      (stops.has(hint.exit) || stops.goes_onward()))
     return hint.exit;
   hint.confirmed = false;
   hint.revision = stops.revision;

@@ -81,6 +81,16 @@ INLINE int send_receipt(__sk_buff* frame, const Packet& packet, Receipt receipt)
              : drop(not_routable);
 }
 
+// Takes it off the tour. Gives 0 at the end.
+INLINE __u32 take_next_stop(const Packet& packet, Tour& tour) {
+  const __u32 next = swapped(tour.rest[0]);
+  tour = {{tour.rest[1], tour.rest[2], tour.rest[3], tour.rest[3] & swapped(Stops::kOnward)},
+          tour.claimant,
+          tour.ttl_and_bid};
+  return next +
+         is_below(next ^ Stops::kOnward, 1) * (tables.steering.next_border[opaque(!packet.v6) % 2] - next);
+}
+
 // Moves the tour on from this stop, and gives its next Wrapping. That is straight to this border if the
 // packet leaves here, kNowhere if it is dropped, and 0 if no border has its connection.
 INLINE __u32 visit(__sk_buff* frame, const Packet& packet, __u32 owner, FlowOfPacket flow, Tour& tour) {
@@ -92,11 +102,10 @@ INLINE __u32 visit(__sk_buff* frame, const Packet& packet, __u32 owner, FlowOfPa
   claim = __builtin_bit_cast(
       Claim, claim_flow(origin, flow.fingerprint, acknowledged, __builtin_bit_cast(__u64, claim)));
   if (claim.exit == Claim::kCannotTell) return kNowhere;
-  const __u32 next = swapped(tour.rest[0]);
+  const __u32 next = take_next_stop(packet, tour);
   if (touring && next != 0 && claim.bid < (next < Stops::kIfUnknown ? Claim::kCertain : 1)) {
-    tour = {{tour.rest[1], tour.rest[2], tour.rest[3]},
-            swapped(claim.exit),
-            swapped(swapped(tour.ttl_and_bid) / kExit * kExit | claim.bid)};
+    tour.claimant = swapped(claim.exit);
+    tour.ttl_and_bid = swapped(swapped(tour.ttl_and_bid) / kExit * kExit | claim.bid);
     return packet.wrapping.toward(next, Purpose::touring).word;
   }
   if (claim.exit != own_exit())
@@ -122,10 +131,9 @@ INLINE __u32 visit_by_error(__sk_buff* frame, const Packet& packet, Tour& tour) 
   if (!quoted.read(frame, packet.payload + kIcmpHeader)) return kNowhere;
   const Binding* binding =
       any_binding(owner_of(quoted, quoted.destination), fingerprint_of_answer(frame, quoted));
-  const __u32 next = swapped(tour.rest[0]);
+  const __u32 next = take_next_stop(packet, tour);
   if (next == 0 || (binding != nullptr && binding->state != Binding::marked))
     return packet.wrapping.toward(own_exit(), Purpose::straight).word;
-  tour = {{tour.rest[1], tour.rest[2], tour.rest[3]}, 0, tour.ttl_and_bid};
   return packet.wrapping.toward(next, Purpose::touring).word;
 }
 

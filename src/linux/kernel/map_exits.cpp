@@ -76,8 +76,10 @@ Buffer keep_alive(Bytes pseudo_header, const TcpEnds& ends) {
 void MapExits::set_outlook(const ExitOutlook& outlook) {
   if (std::atomic_ref(maps_.tables().in_charge) == 0)
     publish(steering_.last_is_foreign, last_borders({}) ? 0 : 1);
-  for (const int family : {0, 1})
+  for (const int family : {0, 1}) {
     publish(steering_.in_reach[family], outlook.any_in_reach.at(family) ? 1 : 0);
+    publish(steering_.next_border[family], exit_code(outlook.next_border.at(family)));
+  }
   publish(steering_.marks_from, beat_before(outlook.lost_at, 0s));
   publish(steering_.has_peers, outlook.several ? 1 : 0);
   publish(steering_.adopts_ipv4, outlook.translated ? 0 : 1);

@@ -42,6 +42,9 @@ bpf::Stops stops_of(const Stops& stops) {
       .opens = exit_code(stops.opens), .revision = stops.revision, .alone = stops.alone ? 1U : 0U};
   for (size_t stop = 0; stop < stops.borders.size(); ++stop)
     coded.borders[stop] = exit_code(stops.borders[stop]) | (stop < stops.listed ? 0 : bpf::Stops::kIfUnknown);
+  if (stops.onward)
+    std::ranges::fill(std::span(coded.borders).subspan(stops.borders.size()), bpf::Stops::kOnward);
+  std::ranges::transform(stops.awaited, coded.awaited, exit_code);
   return coded;
 }
 

@@ -118,8 +118,20 @@ TEST_F(Lists, AFifthBorderThatHasFlowsIsTouredAndFollowsThePhone) {
   EXPECT_EQ(table_.location(kAddress).exits, list_of({0, 4, 5, 6, 7}));
 }
 
+TEST_F(Lists, WithNoRoomForABorderThatHasFlowsEveryBorderIsTouredUntilItHasNone) {
+  arrive(list_of({0, 4, 5, 6, 7}));
+  for (int reports = 0; reports < 2; ++reports) {
+    exits_.lists.on_message(net_.context(8).id, exits::Unlisted{{kAddress}});
+    run(30s);
+    EXPECT_TRUE(stops().onward);
+  }
+  EXPECT_TRUE(table_.location(kAddress).exits.has(ExitList::kEvery));
+  run(7s);
+  EXPECT_FALSE(stops().onward);
+}
+
 TEST_F(Lists, ANameStandsForEveryBorderThatHasIt) {
-  constexpr ExitId kNamesake = 1 << ExitList::kNameBits | 5;
+  constexpr ExitId kNamesake = 1 << ExitList::kNameBits | 2;
   ASSERT_EQ(ExitList::name_of(kNamesake), ExitList::name_of(hardware_of(4)));
   net_.start(3, named_settings(3), kNamesake);
   net_[3].standings.publish(Upstream::working, 100);
