@@ -1,4 +1,4 @@
-# A guard that is removed while no daemon runs opens the router's ports (open)
+# A guard that is removed while no daemon runs opens the router's ports (open before Linux 6.6)
 
 **Cause.** Only a `tc` filter stands between phones and the router's own sockets, and only the daemon puts it back. A script that resets the interface's queues removes it.
 
@@ -17,4 +17,16 @@
 - A strict test of the reverse path applies to broadcasts, but not to those from 0.0.0.0.
 - An IPsec policy would stop both, but small routers' kernels often have none.
 
-**Test.** `test_a_routers_ports_stay_closed_if_its_guard_is_removed_while_no_daemon_runs` is expected to fail.
+**Fix, from Linux 6.6.** A `tcx` program belongs to the interface, and outlasts its queues and the daemon. `access_latch` calls each frame another host's, and the guard already undid that for what it gives to the kernel, as 0.5.1's does. So broadcasts and multicasts are closed too, and no rule or mark is involved. `port_latch` does so for the frames that a bridge gives to its port.
+
+- Making the guard itself such a program was rejected: after a step back it would run ahead of 0.5.1's, with dead tables.
+- The service lacks `CAP_SYS_ADMIN`, and so cannot read a program's name. A latch's id is kept in `control.undo`, and it is detached by its place. 0.5.1 drops that line, so its `--clean` leaves the latch.
+- For older kernels, a generic XDP program could scramble what the guard unscrambles. By reading, it would copy most frames and end GRO, so it was not built.
+
+**Test.** `test_a_routers_ports_stay_closed_if_its_guard_is_removed_while_no_daemon_runs` knocks in five ways, all of which were heard before. Under Linux 6.1 it is expected to fail.
+The older test's knock by the bridge's group address could not fail, since the rig's air is a bridge and kept it.
+
+## A radio without `ap_isolate=1`
+
+mac80211 passes a frame between stations through the interface's own egress, with the protocol `ETH_P_802_3`. So `radio_out` drops those, on each access interface or port that is hardware. `test_stations_of_one_radio_are_kept_apart_with_or_without_a_daemon` shows the leak once that filter is removed.
+A radio whose firmware relays, or whose interface is made while no daemon runs, runs no code of ours for such a frame. The daemon's refusal stays for those.

@@ -107,6 +107,7 @@ def test_a_phone_reaches_only_the_open_ports_of_any_router(cafe: Cafe) -> None:
     neighbour.start(uplink="wan0", open_ports=[8080])
     router.run("ip address add 192.0.2.1/32 dev lo")
     router.reload(open_ports=[8080])
+    wired = Capture(cafe.other)  # the air is a bridge too, and would keep such frames
 
     for node, address in [(router, GATEWAY), (router, "2001:db8:0:1::1"), (router, "192.0.2.1"),
                           (neighbour, "198.51.100.1"), (neighbour, "198.51.100.255")]:
@@ -118,7 +119,7 @@ def test_a_phone_reaches_only_the_open_ports_of_any_router(cafe: Cafe) -> None:
 
             def knock() -> bool:
                 guest.send_udp(source, address, b"refuse", port=22)
-                Capture(guest).send(BRIDGE_GROUP, guest.mac, *udp_packet(source, address, b"refuse", port=22))
+                wired.send(BRIDGE_GROUP, guest.mac, *udp_packet(source, address, b"refuse", port=22))
                 guest.send_udp(source, address, b"honest", port=8080)
                 return bool(select.select([opened], [], [], 0.2)[0])
 

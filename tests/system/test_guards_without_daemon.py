@@ -6,12 +6,15 @@ from dataclasses import dataclass
 
 import pytest
 
-from rig import GATEWAY, Network, Node, Phone, Router, holds_for, wait_for
+from rig import GATEWAY, GATEWAY_MAC, Capture, Network, Node, Phone, Router, holds_for, wait_for
 from rig.border import SERVER, SERVER6
+from rig.open_bug import open_bug, the_bug
+from rig.packets import udp_packet
 from rig.providers import connect, family_of
-from test_beside_other_settings import ip
+from test_beside_other_settings import HAS_TCX, ip
 from test_border import PUBLIC
 from test_border_firewall import on_both_kernels, online_phone, source_seen
+from test_guards import BRIDGE_GROUP
 from test_guards_fail_closed import CLOSED, GATEWAY6, district, heard
 from test_rules_beside_a_border import LAN6, add_lan6
 
@@ -276,3 +279,42 @@ def test_no_answer_meets_a_rule_for_the_operators_marks(net: Network) -> None:
            *[f"{family} rule add fwmark {mark} lookup 100 priority 1000" for mark in ["1", "2/6", "0x10/0x10"]])
     online_phone(net, border, lamp)
     assert border.ctl("status")["faults"] == []
+
+
+def knocks_heard(phone: Phone, lamp: Router) -> list[str]:
+    """By every way that a frame can be for a router."""
+    ways = [(GATEWAY_MAC, phone.address, GATEWAY), (GATEWAY_MAC, phone.address6(), GATEWAY6),
+            ("ff:ff:ff:ff:ff:ff", "0.0.0.0", "255.255.255.255"), ("33:33:00:00:00:01", "fe80::99", "ff02::1"),
+            (BRIDGE_GROUP, phone.address, GATEWAY)]
+    found = []
+    for to_mac, source, address in ways:
+        with lamp.socket(family_of(address), socket.SOCK_DGRAM) as service:
+            service.bind(("", CLOSED))
+            Capture(phone).send(to_mac, phone.mac, *udp_packet(source, address, b"knock", port=CLOSED))
+            found += [f"{address} by {to_mac}"] * heard(service, 0.3)
+    return found
+
+
+@on_both_kernels
+@open_bug("before Linux 6.6, a program can be attached only to a queue", condition=not HAS_TCX)
+def test_a_routers_ports_stay_closed_if_its_guard_is_removed_while_no_daemon_runs(
+        net: Network, kernel: str) -> None:
+    _, border, lamp = district(net)
+    # With no bridge between, which would keep frames for its group.
+    phone = Phone("phone", net.folder / "phone", net.air, "02:00:00:00:02:01")
+    net.nodes.append(phone)
+    net.wire(phone, "wlan0", lamp, "wlan1", phone.mac)
+    lamp.run("ip link set wlan1 master br-guest")
+    net.start(border, lamp)
+    phone.lease()
+    lamp.kill()
+    net.start(lamp)
+    lamp.kill()
+    for interface in ["br-guest", "wlan1"]:
+        lamp.run(f"tc qdisc delete dev {interface} clsact")
+    with the_bug():
+        assert knocks_heard(phone, lamp) == []
+    lamp.run(*lamp.program, "--clean", "--config", lamp.configure())
+    ip(lamp, f"address add {GATEWAY}/14 dev br-guest", f"address add {GATEWAY6}/46 dev br-guest nodad",
+       f"link set br-guest address {GATEWAY_MAC}")
+    assert len(knocks_heard(phone, lamp)) == 5

@@ -279,7 +279,9 @@ def test_stations_of_one_radio_are_kept_apart_with_or_without_a_daemon(net: Netw
     assert not relayed(b"with no daemon")
 
     restart_hostapd("ap_isolate=0")
-    assert relayed(b"by a file that a daemon would refuse")
+    assert not relayed(b"by a file that a daemon would refuse")
+    router.run("tc filter delete dev wlan0 egress")
+    assert relayed(b"with no filter either")
     drops = len(phone.times_of("CTRL-EVENT-DISCONNECTED"))
     router.start()
     wait_for("the phone to be thrown off", lambda: len(phone.times_of("CTRL-EVENT-DISCONNECTED")) > drops)

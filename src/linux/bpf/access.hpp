@@ -66,8 +66,8 @@ INLINE bool answers_kernels_solicitation(__sk_buff* frame, const Packet& packet)
          (length == kOptionAt + 8 && mac_at(frame, packet.payload + kOptionAt + 2) == sender);
 }
 
-// An interface that is not a bridge keeps its own MAC address, so the kernel took the frame for another
-// host's.
+// The kernel takes the frame for another host's: by the latch, or since an interface that is not a bridge
+// keeps its own MAC address.
 INLINE int give_to_kernel(__sk_buff* frame) {
   helper<BPF_FUNC_skb_change_type>(frame, PACKET_HOST);
   return kPass;
@@ -93,6 +93,13 @@ INLINE bool to_gateways_mac(__sk_buff* frame) {
 INLINE bool has_extension_header(const Packet& packet) {
   return packet.v6 && (packet.protocol == IPPROTO_HOPOPTS || packet.protocol == IPPROTO_ROUTING ||
                        packet.protocol == IPPROTO_FRAGMENT || packet.protocol == IPPROTO_DSTOPTS);
+}
+
+// This stays if the guard is removed. The kernel then takes no packet from a phone, for itself or to forward.
+extern "C" SECTION("tc") int access_latch(__sk_buff* frame) {
+  if (frame->protocol != swapped<__u16>(ETH_P_PAE) && frame->protocol != swapped<__u16>(ETH_P_ARP))
+    helper<BPF_FUNC_skb_change_type>(frame, PACKET_OTHERHOST);
+  return kPass;
 }
 
 // Runs after copy_access, so the daemon sees what the kernel must not answer.
@@ -144,15 +151,27 @@ INLINE bool is_phones_ipv6_fragment(__sk_buff* frame) {
 
 // A bridge gives frames for 01:80:c2:00:00:0x to the port's own stack, where access_in would not see them.
 // hostapd needs those that are not IP.
+INLINE bool would_miss_guard(__sk_buff* frame) {
+  __u32 start = 0;
+  const __u16 protocol = swapped<__u16>(frame->protocol);
+  return load(frame, 0, start) && start == swapped(0x0180c200U) &&
+         (protocol == ETH_P_ARP || protocol == ETH_P_8021Q || protocol == ETH_P_8021AD ||
+          protocol == ETH_P_IP || protocol == ETH_P_IPV6);
+}
+
+extern "C" SECTION("tc") int port_latch(__sk_buff* frame) {
+  if (would_miss_guard(frame)) helper<BPF_FUNC_skb_change_type>(frame, PACKET_OTHERHOST);
+  return kPass;
+}
+
 extern "C" SECTION("tc") int port_in(__sk_buff* frame) {
   if (is_phones_ipv6_fragment(frame)) return helper<BPF_FUNC_redirect>(tables.access, __u64{BPF_F_INGRESS});
-  __u32 start = 0;
-  if (!load(frame, 0, start) || start != swapped(0x0180c200U)) return kPass;
-  Packet packet;
-  const bool arp = frame->protocol == swapped<__u16>(ETH_P_ARP);
-  const bool tagged =
-      frame->protocol == swapped<__u16>(ETH_P_8021Q) || frame->protocol == swapped<__u16>(ETH_P_8021AD);
-  return arp || tagged || packet.read(frame, ETH_HLEN) ? drop(not_for_phones) : kPass;
+  return would_miss_guard(frame) ? drop(not_for_phones) : kPass;
+}
+
+// Linux's Wi-Fi stack gives this protocol to each frame that it passes from one station to another.
+extern "C" SECTION("tc") int radio_out(__sk_buff* frame) {
+  return frame->protocol == swapped<__u16>(ETH_P_802_3) ? TC_ACT_SHOT : kPass;
 }
 
 }  // namespace tidemesh::bpf

@@ -288,6 +288,7 @@ void InterfaceSetup::guard_access() {
   const Link* link = find(roles_.access);
   if (link == nullptr) return;
   require_ethernet(*link);
+  attempt(link->name, [&] { note_change(link->index, undo_.latch(*link, kernel_.programs.access_latch)); });
   outcome_.state.beneath_access = find_access_ports(netlink_, state().links, *link);
   for (const Link& port : state().beneath_access.ports) attempt(port.name, [&] { guard_port(port); });
   guard(*link, [&] {
@@ -297,6 +298,7 @@ void InterfaceSetup::guard_access() {
     Filters::detach_egress(netlink_, link->index);
     Shaper::remove(netlink_, link->index);
   }
+  keep_stations_apart(*link);
   // A radio's own address is its BSSID, which must differ from router to router.
   link->is_bridge ? undo_.set_mac(*link, kGatewayMac) : undo_.add_mac(*link, kGatewayMac);
   // A bridge that did not know the address would send phones' frames out of all its ports.
@@ -312,6 +314,14 @@ void InterfaceSetup::guard_port(const Link& port) {
     undo_.stop_proxying(port);  // the bridge would give one phone another's own MAC address
     return kernel_.filters.attach_in_turn(netlink_, port.index, Side::ingress, kernel_.programs.port_in);
   });
+  note_change(port.index, undo_.latch(port, kernel_.programs.port_latch));
+  keep_stations_apart(port);
+}
+
+// The daemon refuses a radio that would pass frames between them, but hostapd can start while none runs.
+void InterfaceSetup::keep_stations_apart(const Link& link) {
+  if (link.is_hardware && Filters::has_queue(netlink_, link.index))
+    Filters::attach(netlink_, link.index, Side::egress, kernel_.programs.radio_out);
 }
 
 void InterfaceSetup::set_up_forwarding() {

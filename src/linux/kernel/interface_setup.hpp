@@ -71,6 +71,7 @@ class InterfaceSetup {
   void guard(const Link& link, const std::function<bool()>& attach);
   void guard_access();
   void guard_port(const Link& port);
+  void keep_stations_apart(const Link& link);
   void set_up_forwarding();
   void set_up_tracking();
   void set_up_access();

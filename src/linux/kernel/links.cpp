@@ -49,6 +49,7 @@ std::vector<Link> read_links(Netlink& netlink) {
     const Attributes info = attributes.nested(IFLA_LINKINFO);
     const std::string kind = info.text(IFLA_INFO_KIND);
     const Attributes data = info.nested(IFLA_INFO_DATA);
+    link.is_hardware = kind.empty();
     link.is_gretap = kind.ends_with("gretap");
     link.is_bridge = kind == "bridge";
     link.snoops = link.is_bridge && data.get<uint8_t>(IFLA_BR_MCAST_SNOOPING) != 0;

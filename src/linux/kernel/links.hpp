@@ -16,6 +16,7 @@ struct Link {
   bool up = false;         // enabled, and with a carrier
   std::optional<Mac> mac;  // none on a tunnel
   uint32_t mtu = 0;
+  bool is_hardware = false;  // as a radio is
   bool is_gretap = false;
   bool is_bridge = false;
   bool snoops = false;  // on multicast, as a bridge

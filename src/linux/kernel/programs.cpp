@@ -119,6 +119,9 @@ Programs::Programs(const Pool& pool, bool border, const bpf_object* object)
   copy_report_ = program("copy_report");
   access_in = program("access_in");
   port_in = program("port_in");
+  access_latch = program("access_latch");
+  port_latch = program("port_latch");
+  radio_out = program("radio_out");
   mesh_port_in = program("mesh_port_in");
   mesh_in = program("mesh_in");
   mesh_out = program("mesh_out");

@@ -30,6 +30,9 @@ class Programs : public Maps {
   // For Filters.
   Program access_in;
   Program port_in;  // of an access bridge
+  Program access_latch;
+  Program port_latch;
+  Program radio_out;
   Program mesh_port_in;
   Program mesh_in;
   Program mesh_out;

@@ -134,6 +134,20 @@ void Undo::note_programs(const Link& link) {
   want({"programs", link.name, noted || Filters::has_queue(netlink_, link.index) ? "0" : "queue"}, true);
 }
 
+bool Undo::latch(const Link& link, const Program& program) {
+  want({program.name, link.name}, false);
+  const std::optional<std::vector<uint32_t>> ids = latches_on(link.index);
+  const auto is_its = [&](const Entry& entry) {
+    return entry.kind == program.name && entry.subject == link.name;
+  };
+  const auto noted = std::ranges::find_if(entries_, is_its);
+  if (!ids || (noted != entries_.end() && std::ranges::count(*ids, noted->number()) != 0)) return false;
+  std::erase_if(entries_, is_its);
+  want({program.name, link.name, std::to_string(program.id)}, true);
+  attach_latch(link.index, program);
+  return true;
+}
+
 void Undo::restore(const Entry& entry, const Link* link, const std::vector<LinkAddress>& addresses) {
   if (entry.kind == "sysctl" && Sysctls::exists(entry.subject)) sysctls_.write(entry.subject, entry.value);
   if (entry.kind == "firewall") remove_firewall();
@@ -143,12 +157,12 @@ void Undo::restore(const Entry& entry, const Link* link, const std::vector<LinkA
     if (entry.value == "queue") Filters::remove_queue_if_empty(netlink_, link->index);
     Shaper::remove(netlink_, link->index);
   }
+  if (entry.kind.ends_with("_latch")) detach_latch(link->index, entry.number());
   if (entry.kind == "feature") features_.set(link->name, entry.value, true);
   if (entry.kind == "down") netlink_.attempt(enable_link(link->index, true));
   if (entry.kind == "snooping") netlink_.attempt(set_snooping(link->index, true));
   if (entry.kind == "searches") mesh_points_.set_searching(link->index, true);
-  if (entry.kind == "proxies")
-    netlink_.attempt(set_proxies(link->index, std::strtoul(entry.value.c_str(), nullptr, 10)));
+  if (entry.kind == "proxies") netlink_.attempt(set_proxies(link->index, entry.number()));
   if (entry.kind == "isolated") netlink_.attempt(isolate_port(link->index, false));
   if (const auto mac = parse_mac(entry.value); mac && entry.kind == "mac")
     netlink_.attempt(change_link(link->index).bytes(IFLA_ADDRESS, mac->bytes));
@@ -176,7 +190,8 @@ void Undo::sweep(const std::vector<Link>& links, const std::vector<LinkAddress>&
     const bool gone = entry.kind == "address" &&
                       (link == nullptr ||
                        !has_address(addresses, link->index, parse_prefix(entry.value).value_or(Prefix{})));
-    if (std::exchange(entry.wanted, false) || (spares(entry.link()) && !gone && entry.kind != "down")) {
+    const bool closes = entry.kind == "down" || entry.kind == "access_latch";
+    if (std::exchange(entry.wanted, false) || (spares(entry.link()) && !gone && !closes)) {
       kept.push_back(entry);
     } else {
       restore(entry, link, addresses);

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "linux/kernel/features.hpp"
+#include "linux/kernel/latches.hpp"
 #include "linux/kernel/links.hpp"
 #include "linux/kernel/mesh_points.hpp"
 #include "linux/kernel/sysctls.hpp"
@@ -32,6 +33,8 @@ class Undo {
   void add_address(const Link& link, const LinkAddress& address);
   void keep_address(const Link& link, const Prefix& address);  // which the link has
   void note_programs(const Link& link);
+  // An earlier daemon's will do. True if the link had none, and this Linux has such programs.
+  bool latch(const Link& link, const Program& program);
   void note_firewall() { want({"firewall", "all", "0"}, true); }
   void keep_firewall() { want({"firewall", "all"}, false); }  // if one was noted
 
@@ -41,8 +44,8 @@ class Undo {
   void forget_sysctl(const std::string& name);
 
   // Puts back what has not been asked for since the last call, which bounds the list. `spares` is given an
-  // interface's name, or "all". Of one that it spares, this only ends keep_down(), and forgets addresses that
-  // have gone.
+  // interface's name, or "all". Of one that it spares, this only ends keep_down() and latch(), and forgets
+  // addresses that have gone.
   using Spares = std::function<bool(const std::string&)>;
   void sweep(const std::vector<Link>& links, const std::vector<LinkAddress>& addresses, const Spares& spares);
   // Puts back all that has not been asked for, newest first, and removes the file if nothing is left.
@@ -51,6 +54,7 @@ class Undo {
  private:
   struct Entry {
     std::string link() const;
+    uint32_t number() const { return std::strtoul(value.c_str(), nullptr, 10); }
 
     std::string kind;
     std::string subject;
