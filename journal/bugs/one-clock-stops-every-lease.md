@@ -30,6 +30,7 @@ Stamps in records were a second way in, found by reading:
 ## What remains
 
 - A router whose clock the others do not follow has no routes to its phones, until its disk is emptied. They log its id.
-- By arithmetic, a thief that goes on pushing for four months, unrevoked, brings the clock to where new routers no longer follow. So does one that is there in a district's first hour. Leases still go on for two years.
+- By arithmetic, a thief that goes on pushing for four months, unrevoked, brings the clock to where new routers no longer follow. So does one that is there in a district's first hour. Leases still go on for two years. `ANewRouterFollowsClocksThatHaveRunPastTheLastReadingForTheYoung` is expected to fail.
+  Whatever highest reading a new router takes, a thief can give it in the first hour, so no other bound helps. It needs stamps that wrap, or a reading that `enrol` signs. A ration of a day a day would make the four months five years, but a router that was pushed ahead of the others would then stay apart for a month.
 
 **Tests.** `FarClock.*` and `test_leases_go_on_beside_it_and_after_its_revocation`. Without the fix, three of the seven unit cases failed, and the system test with the first stamp. The other cases stand just below the new bounds.

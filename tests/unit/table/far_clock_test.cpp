@@ -1,4 +1,5 @@
 // One router's clock is far ahead of the others'.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/claims.hpp"
@@ -74,6 +75,23 @@ TEST_F(FarClock, ThatKeepsJumpingTakesTheOthersOnByOnlyAMonthADay) {
   }
   EXPECT_LT(net.peek(0).table.clock().since(0x8000'0000), 31 * 24h);
   EXPECT_GT(net.counted("clock_ahead"), 0U);
+}
+
+using FarClockExpectedToFail = FarClock;
+
+// A thief gets them there in a district's first hour, or by four months of jumps.
+TEST_F(FarClockExpectedToFail, ANewRouterFollowsClocksThatHaveRunPastTheLastReadingForTheYoung) {
+  for (size_t router = 0; router < 2; ++router) net.start(router);
+  start(2, 0xd000'0000 - 200);
+  net.run(5s);
+  lease(2, 2);
+  net.run(1min);
+  ASSERT_GT(net.peek(1).table.clock().now(), 0xd000'0000);
+  net.kill(2);
+  net.start(0);
+  net.run(5s);
+  lease(1, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(net.next(0, net.address(1)), 1U), "net.next");
 }
 
 TEST_F(FarClock, InALocationOrAClaimSpoilsNoLaterOne) {
