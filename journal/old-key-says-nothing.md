@@ -44,16 +44,11 @@ once the member signs with the new key. That needs no clock, and is the same for
 
 I first ended the overlap after a minute in any case, and saved no outgoing key. That brought back an old bug: a router
 that hears a few Hellos across a split takes the key alone, and then loses its own side. The script that had found that bug
-still passed, since it looks after 15 s, and I saw the fault only by reading it. It now has a test in the project,
-`test_a_router_that_got_only_its_own_copy_stays_with_its_side`.
+still passed, since it looks after 15 s, and I saw the fault only by reading it. It now has a test in the project.
 
-Such a router is not joined to the district, or copies would be arriving. So after 10 s with no new record it heeds members
-again, and the next record mutes them. Asking instead whether some neighbour has the new key fails for two such routers side by side.
+I then had such a router heed members again after 10 s with no new record. That was [a hole](bugs/old-key-heeded-again.md), and it now hands its side the key.
 
 ## What remains
 
 A router that the order has not reached in full believes the thief, and brings along what it was told. It cannot tell that history from one
 with no theft. Routes that a muted thief announced earlier stand until the overlap ends.
-
-A router that is given its own revocation is cut off as soon as a neighbour has the key. With over 1,024 routers, that neighbour may
-by then lack some copies, and shows the fault that asks for `revoke` again. That is by reading, and was not run.

@@ -23,7 +23,7 @@
 
 **Cost.** By arithmetic an overruled order takes about 35 bytes, where it took 17. It now goes when it ends.
 
-**Open.** A thief that takes another *member's* id still gets its orders through `revoke`. Signatures would tell them apart, so this is no limit. `WhatAThiefAdmittedUnderAMembersIdEndsWithItsRevocation` is expected to fail. A thief can also fill the room for overruled orders first, as it can that for admissions.
+Orders under another *member's* id, and a full room for overruled orders, were [left for later](bugs/orders-in-a-members-name.md).
 
 ## A pushed clock
 
@@ -47,7 +47,7 @@ An [earlier fix](bugs/later-order-is-undone.md#two-blackouts-with-no-wall-clock)
 
 `tidemeshctl` dates a ban or an unban by its own clock, as it does `enrol` and `revoke`. It also signed the voiding of any ban that the router drafted. Now a voided ban must have the operator's signature, and be that phone's or have a signed pardon.
 
-**Open, by reading.** A hostile router can draft a new ban under the name of another phone's, which replaces that one. The tool could draw the names, but then lifted names would never join into spans. `NoBanIsSignedUnderTheNameOfAnotherPhones` is expected to fail.
+The tool now also [names each ban](bugs/ban-under-anothers-name.md).
 
 With no operator's key, every router's bans and switches used to count. That was [listed as a limit](limits-of-orders.md), but it was a default. Routers now refuse them, unless `unsigned_orders` is set. Bans on a disk still open and hold.
 
@@ -57,4 +57,4 @@ With no operator's key, every router's bans and switches used to count. That was
 
 Overruled orders are records of their own, so one history of `RoutersAgreeAfterRandomCutsAndRestarts` has 18,000 records for 5,000 phones. Its routers took 38 s to agree, against the test's 35 s.
 A router pulled a megabyte that it had meanwhile got elsewhere, and its other neighbours' news waited for that. A pull that brings nothing new for 2 s now loses its turn, which made it 32 s. The other 29 histories take 18 s at most.
-The needless pull itself remains: its sums are those of its start. Only clang's builds drew that history, since the test's draws depend on the order in which arguments are evaluated.
+The needless pull itself [went later](bugs/pull-brings-what-it-has.md). Only clang's builds drew that history, since the test's draws depend on the order in which arguments are evaluated.

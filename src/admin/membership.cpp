@@ -11,8 +11,6 @@ using records::Kind;
 using records::Record;
 
 constexpr Duration kHandEvery = 500ms;
-// No more fit in a Hello beside the rest.
-constexpr size_t kMostRevokedHanded = 2;
 
 Membership::Membership(Context& context, records::RecordSet& records, std::function<void()> on_borders_listed)
     : Watcher(records),
@@ -21,10 +19,7 @@ Membership::Membership(Context& context, records::RecordSet& records, std::funct
       on_borders_listed_(std::move(on_borders_listed)) {
   context.hand_to = [this](uint32_t router) { return hand_to(router); };
   context.on_handed = [this](Bytes packed) { on_handed(packed); };
-  context.is_member = [this](uint32_t router) {
-    const std::optional<records::Member> member = records::find_member(records_, router);
-    return member && !member->revoked;
-  };
+  context.is_member = [this](uint32_t router) { return is_member(records_, router); };
 }
 
 void Membership::on_record(const Record& record) {
@@ -68,20 +63,16 @@ void Membership::check_signatures() {
 
 void Membership::look_at_members() {
   if (std::exchange(revision_, records_.lasting_revision()) == records_.lasting_revision()) return;
-  may_pass_on_ = records::may_pass_key_on(records_);
   passed_on_.clear();
-  const std::vector<uint32_t> left = may_pass_on_ ? std::vector<uint32_t>() : members_without_copy(records_);
+  const std::vector<uint32_t> left =
+      may_pass_key_on(records_) ? std::vector<uint32_t>() : members_without_copy(records_);
   without_key_ = left.empty() ? std::nullopt : std::optional(left.front());
-  std::vector<Record> revoked = records_.all_of(Kind::member);
-  std::erase_if(revoked, [](const Record& each) { return !member_in(each).revoked; });
-  last_revoked_.resize(std::min(revoked.size(), kMostRevokedHanded));
-  std::ranges::partial_sort_copy(revoked, last_revoked_, std::greater(), &Record::version, &Record::version);
 }
 
-// For a router that was enrolled beyond a split, where `revoke` could not know of it.
+// Its copy may not have come, or `revoke` may not have known of it.
 std::optional<Record> Membership::pass_key_on(uint32_t router) {
   const auto [copy, fresh] = passed_on_.try_emplace(router);
-  if (fresh && may_pass_on_) {
+  if (fresh && may_pass_key_on(records_) && is_member(records_, router)) {
     const std::optional<records::DistrictKey> key = latest_key_among(records_, context_.settings.keys);
     const std::optional<Record> member = records_.find({Kind::member, router});
     if (key && member && signer_ && signed_by(*signer_, *member))
@@ -109,8 +100,6 @@ std::vector<Buffer> Membership::hand_to(uint32_t router) {
   }
   if (member) {
     look_at_members();
-    // It is to know whom to shut out before it has a link to the district.
-    std::ranges::for_each(last_revoked_, hand);
     hand(records::find_sealed_key(records_, router));
     hand(records_.find(records::kKeyChange));
     hand(pass_key_on(router));
@@ -129,8 +118,7 @@ void Membership::on_handed(Bytes packed) {
     return;
   }
   const Kind kind = record->name.kind;
-  const bool wanted = record->name == own_key || kind == Kind::key_change || kind == Kind::switch_order ||
-                      (kind == Kind::member && context_.is_member(record->name.subject));
+  const bool wanted = record->name == own_key || kind == Kind::key_change || kind == Kind::switch_order;
   if (wanted && records_.is_news(*record) && checks_.try_spend(context_.now)) records_.hear(*record);
 }
 

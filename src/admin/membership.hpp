@@ -40,11 +40,9 @@ class Membership final : records::RecordSet::Watcher {
   std::vector<records::Record> unsigned_;
   std::optional<Unspread> reported_;
   Time next_look_ = Time::min();
-  // These four are as of that revision of the records.
+  // These two are as of that revision of the records.
   std::optional<uint64_t> revision_;
-  bool may_pass_on_ = false;
   std::optional<uint32_t> without_key_;
-  std::vector<records::Record> last_revoked_;
   std::map<uint32_t, std::optional<records::Record>> passed_on_;
   std::map<std::optional<uint32_t>, Time> next_handing_;  // all but members share an entry
   // Anyone in range can ask for either, so both are rationed.

@@ -13,6 +13,7 @@ constexpr size_t kSumsInMessage = 160;
 constexpr size_t kRoomForRecords = Channels::kMaxMessage - 29;
 // For one message, so that a search for a few slots does not hold up the router.
 constexpr size_t kMostScanned = 8192;
+constexpr size_t kPartsInOffer = 32;
 // Neighbours mostly have the same, so they are pulled from in turn. One that brings nothing new loses
 // its turn.
 constexpr Duration kTurn = 2s;
@@ -108,6 +109,51 @@ void Replicator::on_message(NeighbourId from, const Pull& pull) {
     ++slot;
   }
   peer.pulled_from = slot == RecordSet::kSlots ? std::optional(Name{}) : std::nullopt;
+  peer.parts.clear();
+  peer.open_offer.reset();
+}
+
+// It goes by the records of this moment, since much may have come from elsewhere since the pull began.
+void Replicator::on_message(NeighbourId from, const Offer& offer) {
+  if (offer.slots.size() != RecordSet::kSlots / 8 || offer.parts.size() > kPartsInOffer)
+    return context_.count("malformed_messages");
+  std::array<uint32_t, kPartsInOffer> sums{};
+  std::array<Writer, kPartsInOffer> held;
+  size_t part = 0;
+  size_t scanned = 0;
+  records_.scan(offer.first.name(), [&](const Record& record) {
+    while (part < offer.parts.size() && offer.parts[part].last.name() < record.name) ++part;
+    if (part == offer.parts.size()) return false;
+    const size_t slot = RecordSet::slot_of(record);
+    if ((static_cast<uint8_t>(offer.slots[slot / 8]) >> slot % 8 & 1) != 0) {
+      const uint32_t sum = RecordSet::sum_of(record);
+      sums.at(part) += sum;
+      if (held.at(part).size() + sizeof sum <= kRoomForRecords) held.at(part).u32(sum);
+    }
+    return ++scanned < 2 * kMostScanned;
+  });
+  std::vector<Buffer>& choices = peers_.at(from).owed_choices;
+  choices.clear();
+  for (uint32_t each = 0; each < offer.parts.size(); ++each) {
+    if (sums.at(each) != offer.parts[each].sum)
+      choices.push_back(encode(Choice{offer.number, each, held.at(each).bytes()}));
+  }
+  choices.push_back(encode(Choice{offer.number, kPartsInOffer}));
+  busy_ = true;
+}
+
+void Replicator::on_message(NeighbourId from, const Choice& choice) {
+  Peer& peer = peers_.at(from);
+  if (peer.open_offer != choice.number) return;
+  if (choice.part < peer.parts.size()) {
+    std::vector<uint32_t>& held = peer.parts[choice.part].held.emplace();
+    for (Reader in(choice.held); in.size() >= sizeof(uint32_t);) held.push_back(in.u32());
+    return;
+  }
+  peer.open_offer.reset();
+  std::erase_if(peer.parts, [](const Stretch& part) { return !part.held; });
+  if (peer.parts.empty() && !peer.pulled_from) send_records(from, {}, Records::Cause::last_pulled);
+  busy_ = true;
 }
 
 void Replicator::on_message(NeighbourId from, const Records& message) {
@@ -137,7 +183,7 @@ void Replicator::on_message(NeighbourId from, const Records& message) {
 
 void Replicator::on_message(NeighbourId from, const Wanted& wanted) {
   Peer& peer = peers_.at(from);
-  owe(peer, {wanted.kind, wanted.subject.value, wanted.number});
+  owe(peer, wanted.place.name());
   peer.owed_now = true;
 }
 
@@ -157,6 +203,7 @@ void Replicator::hear_clocks(NeighbourId from, Duration reading, const records::
 
 // Much that one neighbour had to give, the others most likely have already.
 void Replicator::on_record(const Record& record) {
+  if (record.is_private()) return;
   const bool in_bulk = source_ != nullptr && source_was_pulled_ && ++source_->learnt > kMostOwed;
   for (auto& [neighbour, peer] : peers_) {
     if (&peer == source_ && record == *heard_) continue;
@@ -200,7 +247,7 @@ bool Replicator::awaits_orders() const {
 void Replicator::ask_for(const Name& name) {
   for (const auto& [neighbour, peer] : peers_) {
     if (peer.may_have_more() && channels_.has_room(neighbour, kMostQueued))
-      channels_.send(neighbour, encode(Wanted{name.kind, {name.subject}, name.number}));
+      channels_.send(neighbour, encode(Wanted{Place::of(name)}));
   }
 }
 
@@ -231,6 +278,7 @@ void Replicator::poll() {
 }
 
 void Replicator::serve(NeighbourId neighbour, Peer& peer) {
+  for (Buffer& choice : std::exchange(peer.owed_choices, {})) send(neighbour, std::move(choice));
   if (peer.owed_now || peer.owed_clock) send_owed(neighbour, peer);
   if (peer.unlike_sum == records_.sum()) peer.unlike_sum.reset();
   if (peer.unlike_sum && !peer.pull_heard && !pulling()) pull(neighbour, peer);
@@ -238,8 +286,10 @@ void Replicator::serve(NeighbourId neighbour, Peer& peer) {
     peer.owed_digest = false;
     send_digest(neighbour, false);
   }
+  if (peer.open_offer) return;
+  if (!peer.parts.empty()) return send_parts(neighbour, peer);
   if (const std::optional<Name> from = std::exchange(peer.pulled_from, std::nullopt))
-    send_pulled(neighbour, peer, *from);
+    offer(neighbour, peer, *from);
 }
 
 void Replicator::pull(NeighbourId neighbour, Peer& peer) {
@@ -271,18 +321,54 @@ void Replicator::send_owed(NeighbourId neighbour, Peer& peer) {
   if (!load.packed().empty()) send_records(neighbour, load.packed(), Records::Cause::news);
 }
 
-void Replicator::send_pulled(NeighbourId neighbour, Peer& peer, const Name& from) {
+// Each part fills a message. A single one is sent at once.
+void Replicator::offer(NeighbourId neighbour, Peer& peer, const Name& from) {
+  Offer message{
+      .number = ++offers_, .slots = std::string(RecordSet::kSlots / 8, '\0'), .first = Place::of(from)};
   Load load;
   size_t scanned = 0;
-  if (peer.pulled_slots.any()) {
-    records_.scan(from, [&](const Record& record) {
-      if (++scanned > kMostScanned || (peer.pulled_slots[RecordSet::slot_of(record)] && !load.add(record)))
-        peer.pulled_from = record.name;
-      return !peer.pulled_from;
+  records_.scan(from, [&](const Record& record) {
+    const bool asked_for = peer.asked_for(record);
+    const bool begins_part = asked_for && (peer.parts.empty() || !load.add(record));
+    if (++scanned > kMostScanned || (begins_part && peer.parts.size() == kPartsInOffer))
+      peer.pulled_from = record.name;
+    if (peer.pulled_from || !asked_for) return !peer.pulled_from && peer.pulled_slots.any();
+    if (begins_part) {
+      (load = {}).add(record);
+      peer.parts.push_back({record.name});
+      message.parts.emplace_back();
+    }
+    peer.parts.back().last = record.name;
+    message.parts.back() = {Place::of(record.name), message.parts.back().sum + RecordSet::sum_of(record)};
+    return true;
+  });
+  if (peer.parts.size() <= 1) return send_parts(neighbour, peer);
+  for (size_t slot = 0; slot < RecordSet::kSlots; ++slot)
+    message.slots[slot / 8] =
+        static_cast<char>(message.slots[slot / 8] | (peer.pulled_slots[slot] ? 1 : 0) << slot % 8);
+  peer.open_offer = message.number;
+  send(neighbour, encode(message));
+}
+
+// A part may have grown since the offer.
+void Replicator::send_parts(NeighbourId neighbour, Peer& peer) {
+  Load load;
+  for (bool whole = true; whole && !peer.parts.empty();) {
+    Stretch& part = peer.parts.front();
+    const auto is_wanted = [&](const Record& record) {
+      return record.name <= part.last && peer.asked_for(record) &&
+             (!part.held || part.held->empty() ||
+              std::ranges::count(*part.held, RecordSet::sum_of(record)) == 0);
+    };
+    records_.scan(Name(part.first), [&](const Record& record) {
+      part.first = record.name;
+      whole = !is_wanted(record) || load.add(record);
+      return whole && record.name < part.last;
     });
+    if (whole) peer.parts.erase(peer.parts.begin());
   }
   using enum Records::Cause;
-  send_records(neighbour, load.packed(), peer.pulled_from ? pulled : last_pulled);
+  send_records(neighbour, load.packed(), peer.pulled_from || !peer.parts.empty() ? pulled : last_pulled);
 }
 
 }  // namespace tidemesh::admin

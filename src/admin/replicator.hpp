@@ -15,8 +15,8 @@ struct Rush {
 };
 
 // Keeps this router's records equal to its neighbours'. Changes are passed on by name. A neighbour that may
-// have missed some is given a digest, and pulls the slots in which it differs. With no records it sends
-// nothing.
+// have missed some is given a digest, and pulls the slots in which it differs. If those hold much, it is
+// offered them in parts, and says what it has of those that differ. With no records it sends nothing.
 class Replicator final : records::RecordSet::Watcher {
  public:
   // Changes of expiring records share a parcel, at most this often.
@@ -55,14 +55,44 @@ class Replicator final : records::RecordSet::Watcher {
     std::vector<records::OtherEra> eras;
     auto fields() { return std::tie(clock, packed, cause, rush, stamp, eras); }
   };
-  struct Wanted {
-    static constexpr Topic kTopic = Topic::record_wanted;
+  // A name, on the wire.
+  struct Place {
     records::Kind kind{};
     RouterId subject;
     uint32_t number = 0;
+
+    static Place of(const records::Name& name) { return {name.kind, {name.subject}, name.number}; }
+    records::Name name() const { return {kind, subject.value, number}; }
     auto fields() { return std::tie(kind, subject, number); }
   };
-  using Message = std::variant<Digest, Pull, Records, Wanted>;
+  // The pulled slots' records up to that one, since the part before.
+  struct Part {
+    Place last;
+    uint32_t sum = 0;
+    auto fields() { return std::tie(last, sum); }
+  };
+  struct Offer {
+    static constexpr Topic kTopic = Topic::record_offer;
+    uint32_t number = 0;
+    std::string slots;  // a bit for each
+    Place first;
+    std::vector<Part> parts;
+    auto fields() { return std::tie(number, slots, first, parts); }
+  };
+  // Asks for a part, but for the records whose sums it lists. One that is past the last part ends the answer.
+  struct Choice {
+    static constexpr Topic kTopic = Topic::record_choice;
+    uint32_t number = 0;
+    uint32_t part = 0;
+    Bytes held;
+    auto fields() { return std::tie(number, part, held); }
+  };
+  struct Wanted {
+    static constexpr Topic kTopic = Topic::record_wanted;
+    Place place;
+    auto fields() { return std::tie(place); }
+  };
+  using Message = std::variant<Digest, Pull, Records, Offer, Choice, Wanted>;
 
   Replicator(Context& context, const mesh::Mesh& mesh, Channels& channels, records::RecordSet& records)
       : Watcher(records),
@@ -90,9 +120,16 @@ class Replicator final : records::RecordSet::Watcher {
   void on_message(NeighbourId from, const Digest& digest);
   void on_message(NeighbourId from, const Pull& pull);
   void on_message(NeighbourId from, const Records& message);
+  void on_message(NeighbourId from, const Offer& offer);
+  void on_message(NeighbourId from, const Choice& choice);
   void on_message(NeighbourId from, const Wanted& wanted);
 
  private:
+  struct Stretch {
+    records::Name first;
+    records::Name last;
+    std::optional<std::vector<uint32_t>> held;  // once it is chosen
+  };
   struct Peer {
     // What it is to get.
     std::vector<records::Name> owed;
@@ -100,17 +137,26 @@ class Replicator final : records::RecordSet::Watcher {
     bool owed_digest = false;
     bool owed_clock = false;
     std::bitset<records::RecordSet::kSlots> pulled_slots;
-    std::optional<records::Name> pulled_from;  // while its pull is being answered
+    std::optional<records::Name>
+        pulled_from;             // while its pull is being answered, where the next offer begins
+    std::vector<Stretch> parts;  // of the last offer; once it has chosen, those that it is still to get
+    std::optional<uint32_t> open_offer;
     // What this router is to get.
     bool gave_digest = false;
     std::optional<uint32_t> unlike_sum;  // its digest, until this router pulls
     std::optional<uint32_t> pulled_sum;  // and from then on
     std::optional<Time> pull_heard;      // when this router's pull last made progress
     size_t learnt = 0;                   // from that pull
+    std::vector<Buffer> owed_choices;
     Timer ask_again;
 
+    bool asked_for(const records::Record& record) const {
+      return !record.is_private() && pulled_slots[records::RecordSet::slot_of(record)];
+    }
     bool may_have_more() const { return unlike_sum || pull_heard; }
-    bool busy() const { return !owed.empty() || owed_digest || owed_clock || pulled_from || may_have_more(); }
+    bool busy() const {
+      return !owed.empty() || owed_digest || owed_clock || pulled_from || !parts.empty() || may_have_more();
+    }
   };
 
   void on_record(const records::Record& record) override;
@@ -127,7 +173,8 @@ class Replicator final : records::RecordSet::Watcher {
   void serve(NeighbourId neighbour, Peer& peer);
   void pull(NeighbourId neighbour, Peer& peer);
   void send_owed(NeighbourId neighbour, Peer& peer);
-  void send_pulled(NeighbourId neighbour, Peer& peer, const records::Name& from);
+  void offer(NeighbourId neighbour, Peer& peer, const records::Name& from);
+  void send_parts(NeighbourId neighbour, Peer& peer);
 
   Context& context_;
   const mesh::Mesh& mesh_;
@@ -136,6 +183,7 @@ class Replicator final : records::RecordSet::Watcher {
   std::optional<PublicKey> signer_;  // whose records were accepted at the last poll
   bool unsigned_orders_ = context_.settings.unsigned_orders;
   uint64_t givers_revision_ = 0;
+  uint32_t offers_ = 0;
   std::map<NeighbourId, Peer> peers_;
   Peer* source_ = nullptr;                  // of the records that are being merged
   const records::Record* heard_ = nullptr;  // the one in hand

@@ -132,9 +132,8 @@ void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, By
   // Its sender may be a thief, so it opens no link and says nothing. It only keeps a member's link alive, and
   // phones' packets flowing, until that member has been handed the new key.
   const bool outgoing = has_only_outgoing_key(from, to, *envelope);
-  const bool muted = outgoing && !context_.settings.heeds_outgoing_keys;
   if (outgoing && multicast) hand_records(*interface, *tlvs);
-  if (outgoing && !is_member(from, *tlvs, muted))
+  if (outgoing && !is_linked_member(from, *tlvs))
     return note_stranger(from, "babel_bad_mac", "different key");
   if (from.address == interface->address())
     return note_stranger(from, "babel_same_address", "has this router's link-local address");
@@ -149,7 +148,7 @@ void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, By
   context_.host.forwarding().on_authentic(from, true);
   read_link_tlvs(*neighbour, arrived, interface->address(), *tlvs);
   if (std::exchange(neighbour->awaited, false) && neighbour->up()) observer_.on_changed(*neighbour, true);
-  if (neighbour->up() && !muted) observer_.on_tlvs(*neighbour, *tlvs, multicast);
+  if (neighbour->up() && !outgoing) observer_.on_tlvs(*neighbour, *tlvs, multicast);
 }
 
 // When a router that keeps up reads a routine packet, at the latest.
@@ -219,12 +218,12 @@ bool Neighbours::has_only_outgoing_key(const NextHop& from, const Ipv6& to, cons
   return !authentic(current, from.address, to, envelope);
 }
 
-bool Neighbours::is_member(const NextHop& from, const std::vector<Tlv>& tlvs, bool on_open_link) const {
+bool Neighbours::is_linked_member(const NextHop& from, const std::vector<Tlv>& tlvs) const {
   const auto known = std::ranges::find(table_, from, &Neighbour::at);
-  const RouterId linked = known != table_.end() && known->open ? known->link.id() : RouterId{};
+  if (known == table_.end() || !known->open) return false;
+  const RouterId id = known->link.id();
   const auto* sender = babel::find<Identity>(tlvs);
-  const RouterId id = sender ? sender->id : linked;
-  return (id == linked || !on_open_link) && id != RouterId{} && context_.is_member(id.hardware());
+  return (!sender || sender->id == id) && id != RouterId{} && context_.is_member(id.hardware());
 }
 
 // A switch may change the MAC's algorithm, and a router that missed it must still hear of

@@ -99,7 +99,7 @@ class Neighbours {
   void note_heard(Neighbour& neighbour, const std::vector<Tlv>& tlvs) const;
   bool check_mac(const NextHop& from, const Ipv6& to, const Envelope& envelope);
   bool has_only_outgoing_key(const NextHop& from, const Ipv6& to, const Envelope& envelope) const;
-  bool is_member(const NextHop& from, const std::vector<Tlv>& tlvs, bool on_open_link) const;
+  bool is_linked_member(const NextHop& from, const std::vector<Tlv>& tlvs) const;
   bool check_freshness(Neighbour& neighbour, const std::vector<Tlv>& tlvs, bool multicast);
   void take_handed(const std::vector<Tlv>& tlvs);
   void hand_records(Interface& interface, const std::vector<Tlv>& tlvs);

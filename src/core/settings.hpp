@@ -77,7 +77,6 @@ struct Settings {
   RouteMode routes = RouteMode::anchored;
   std::vector<Key> keys;     // packets are signed with each and accepted under any; none turns RFC 8967 off
   size_t outgoing_keys = 0;  // so many of the last of those have been replaced, and a thief may have them
-  bool heeds_outgoing_keys = false;  // of members, while this router cannot hand them the new one
   MacAlgorithm mac_algorithm = MacAlgorithm::blake2s128;
   Seconds lease = 1h;
   std::vector<Ipv4> dns;

@@ -1,6 +1,9 @@
 #include "ctl/signer.hpp"
 
+#include <fcntl.h>
 #include <fmt/ranges.h>
+#include <sys/file.h>
+#include <sys/stat.h>
 
 #include "admin/terms.hpp"
 #include "commands/client.hpp"
@@ -42,6 +45,24 @@ bool was_asked_for(const Record& draft, const Json& request, const std::vector<R
   const Kind kind = draft.name.kind;
   return !draft.void_from && (kind == Kind::switch_terms ||
                               (kind == Kind::switch_order && (draft.withdrawn() || draft.value == what)));
+}
+
+// A router must not name a ban, or it could give the name of another phone's. Only names that follow each
+// other can be joined once they are void, so the last is kept in memory, of which no old copy can come back.
+records::Name new_name_of_ban(const PublicKey& signer) {
+  const std::string path = fmt::format("{}/tidemeshctl-{}-{}", geteuid() == 0 ? "/run" : "/dev/shm",
+                                       geteuid(), to_hex(Bytes(signer).first(8)));
+  const os::Fd file(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  const records::Name first{Kind::ban, Reader(shell::random_secret().bytes).u64(), 1};
+  struct stat status {};
+  if (fstat(file.get(), &status) != 0 || status.st_uid != geteuid() || flock(file.get(), LOCK_EX) != 0)
+    return first;
+  const Buffer last = os::read_all(file, 64, "cannot read " + path);
+  Reader in(last);
+  const records::Name next{Kind::ban, in.u64(), in.u32() + 1};
+  const records::Name name = in.ok() ? next : first;
+  const Buffer bytes = Writer().u64(name.subject).u32(name.number).take();
+  return std::cmp_equal(pwrite(file.get(), bytes.data(), bytes.size(), 0), bytes.size()) ? name : first;
 }
 
 // The time puts commands on the two sides of a split in order.
@@ -141,6 +162,9 @@ std::vector<Json> Signer::order(Json request) const {
           "the router drafted another order than this, so nothing was signed; if it has bans from before "
           "this key, run enrol first");
   }
+  for (Record& draft : drafts) {
+    if (draft.name.kind == Kind::ban && !draft.void_from) draft.name = new_name_of_ban(key_);
+  }
   std::ranges::copy(joined_spans(known, key_), std::back_inserter(drafts));
   sign_and_send(std::move(drafts));
   answer.erase("drafts");
@@ -215,10 +239,12 @@ std::vector<Json> Signer::revoke(const std::vector<std::string>& routers, bool f
   // A thief can spoil a survey, so --force does without.
   std::map<uint32_t, std::string> stranded;
   std::map<uint32_t, PublicKey> offered;
+  std::set<uint32_t> in_reach;
   for (const Json& router : force ? std::vector<Json>() : ask({{"command", "routers"}})) {
     const uint32_t id = id_of(router);
     if (router.at("keys") == Json::array())
       refuse("{} has authentication off, so a new key would shut nobody out", short_id(id));
+    if (router.at("state") == "up") in_reach.insert(id);
     // One that was revoked, and has been wiped since, offers another key.
     const auto is_thief = [&](const Member& old) {
       return old.revoked && offered_key(router).value_or(old.key) == old.key;
@@ -255,10 +281,13 @@ std::vector<Json> Signer::revoke(const std::vector<std::string>& routers, bool f
   }
   std::set<uint32_t> revoked;
   for (const auto& [id, member] : members) {
-    if (member.revoked) {
-      revoked.insert(id);
-    } else if (const std::optional<Record> sealed =
-                   sealed_key_record(fresh, id, member.key, shell::random_secret())) {
+    revoked.merge(revoked_givers(id, member));
+    if (member.revoked) continue;
+    if (!force && !in_reach.contains(id))
+      lines.push_back(
+          outcome(id, member.name, "out of reach; orders in its name stand until it returns or is revoked"));
+    if (const std::optional<Record> sealed =
+            sealed_key_record(fresh, id, member.key, shell::random_secret())) {
       all.push_back(*sealed);
     } else {
       lines.push_back(outcome(id, member.name, "shut out, since it was enrolled with no real key"));

@@ -38,7 +38,6 @@ void KeyRing::start(uint32_t hardware) {
 // Each line is a word, a key, and perhaps a number in hex.
 void KeyRing::load(Bytes file) {
   const std::string text(file.begin(), file.end());
-  bool is_latest = false;
   for (const std::string_view line : os::split(text, '\n')) {
     std::vector<std::string_view> words = os::split(os::trim(line), ' ');
     words.resize(3);
@@ -54,10 +53,6 @@ void KeyRing::load(Bytes file) {
     } else if (words[0] == "district" && (!district_ || number >= district_->version)) {
       district_ = {number, *key};
       outgoing_.clear();
-      holds_copies_ = false;
-      is_latest = true;
-    } else if (words[0] == "outgoing" && is_latest) {
-      outgoing_.push_back(*key);
     }
   }
 }
@@ -69,9 +64,6 @@ std::string KeyRing::district_line() const {
 void KeyRing::save() {
   std::string text = district_line();
   if (!text.empty()) save_copy(disk_, copy_path_, text);
-  if (!holds_copies_) {
-    for (const Key& key : outgoing_) text += fmt::format("outgoing {}\n", to_hex(key));
-  }
   if (secret_) text += fmt::format("secret {} {:06x}\n", to_hex(secret_->bytes), owner_);
   if (!text.empty()) saved_ = disk_.save(path_, Buffer(text.begin(), text.end()));
   revision_.reset();
@@ -98,7 +90,6 @@ bool KeyRing::poll(Time now, const records::RecordSet& records) {
   }
   if (now < overlap_ends_) return found.has_value();
   overlap_ends_ = kNever;
-  if (!holds_copies_) return true;
   outgoing_.clear();
   os::log("the district's old key is no longer accepted");
   return true;
@@ -115,23 +106,17 @@ bool KeyRing::follow(Time now, const records::RecordSet& records) {
     outgoing_ = by_hand ? std::vector<Key>() : settings().keys;
     std::erase(outgoing_, sent->key);
     outgoing_.resize(std::min(outgoing_.size(), babel::kMaxSigningKeys - 1));
-    holds_copies_ = false;
+    if (!outgoing_.empty()) overlap_ends_ = now + kOverlap;
     district_ = sent;
+    save();
     os::log("the operator has sent a new key for the district");
   }
-  const uint64_t revision = records.lasting_revision();
-  const bool more_came = std::exchange(followed_, revision).value_or(revision) != revision;
-  const bool awaited = !outgoing_.empty() && !holds_copies_;
-  if (awaited) holds_copies_ = holds_all_copies(records);
-  const bool overlap_goes_on = awaited && (changed || more_came || holds_copies_);
-  if (changed || (awaited && holds_copies_)) save();
-  const bool overlap_begins = overlap_goes_on && std::exchange(overlap_ends_, now + kOverlap) == kNever;
   const std::optional<records::Record> change =
       is_latest() ? std::nullopt : records.find(records::kKeyChange);
   lacks_sent_key_ = change && (!district_ || change->version >= district_->version) &&
                     !configured_.keys.empty() && configured_.operator_key && holds_all_copies(records) &&
                     signed_by(*configured_.operator_key, *change);
-  return changed || overlap_begins;
+  return changed;
 }
 
 // It is sealed to this router by the operator or by a neighbour, or has been put in key_file.
@@ -157,7 +142,6 @@ Settings KeyRing::settings() const {
   settings.keys = outgoing_;
   settings.keys.insert(settings.keys.begin(), district_->key);
   settings.outgoing_keys = outgoing_.size();
-  settings.heeds_outgoing_keys = overlap_ends_ == kNever;
   return settings;
 }
 

@@ -9,8 +9,7 @@ namespace tidemesh::shell {
 // in key_file is used, unless it is a later sent one.
 class KeyRing {
  public:
-  // The old keys keep open links alive for this long after the last of the neighbours' copies has come. If
-  // the copies stop short, as when only a Hello crossed a split, members are heeded again until more come.
+  // The old keys keep open links alive for this long, while the neighbours are handed the new one.
   static constexpr Duration kOverlap = 10s;
 
   // The sent key is also kept in the folder `copies`, for when the state's disk is late or lost. This reads
@@ -46,11 +45,9 @@ class KeyRing {
   std::optional<PublicKey> public_key_;
   std::optional<records::DistrictKey> district_;
   std::vector<Key> outgoing_;  // until the overlap ends
-  bool holds_copies_ = false;  // all of them
   bool lacks_sent_key_ = false;
   Time overlap_ends_ = kNever;
   std::optional<uint64_t> revision_;  // of the records, when they were last looked at
-  std::optional<uint64_t> followed_;  // the same, but never reset
   std::vector<Key> looked_at_;        // the configured keys, likewise
   Buffer passed_on_;                  // and what a neighbour had sealed
   std::string tried_;                 // the signature of the last sealed key that this secret was tried on

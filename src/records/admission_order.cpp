@@ -32,14 +32,16 @@ AdmissionOrder::AdmissionOrder(const Record& from) : record(from) {
   if ((head & kHasLength) != 0) length = in.varint();
   if ((head & kHasGiver) != 0) giver = in.number(kGiverBytes);
   if ((head & kHasEra) != 0) era = in.varint();
-  if ((head & kHasPast) == 0) return;
-  const uint32_t past = in.varint();
-  undone = (past & kUndone) != 0;
-  Replaced inside;
-  if ((past & kHasReplaced) != 0) wire::get(in, inside);
-  if (past != 0) replaced = inside;
-  wire::get(in, followed);
-  followed.resize(std::min(followed.size(), kMostFollowed));
+  if ((head & kHasPast) != 0) {
+    const uint32_t past = in.varint();
+    undone = (past & kUndone) != 0;
+    Replaced inside;
+    if ((past & kHasReplaced) != 0) wire::get(in, inside);
+    if (past != 0) replaced = inside;
+    wire::get(in, followed);
+    followed.resize(std::min(followed.size(), kMostFollowed));
+  }
+  if (!in.empty()) mark = in.u32();
 }
 
 Record AdmissionOrder::put_together() const {
@@ -59,6 +61,7 @@ Record AdmissionOrder::put_together() const {
   if ((flags & kHasGiver) != 0) out.number(giver, kGiverBytes);
   if ((flags & kHasEra) != 0) out.varint(era);
   if ((flags & kHasPast) != 0) wire::put(out.varint(0), followed);
+  if (mark != 0) out.u32(mark);
   whole.value.assign(out.bytes().begin(), out.bytes().end());
   return whole;
 }

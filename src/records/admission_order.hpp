@@ -48,6 +48,7 @@ struct AdmissionOrder {
   uint32_t era = Stamp::kTrue;
   uint32_t length = kUsualAdmission.count();
   uint32_t giver = kUnknownGiver;
+  uint32_t mark = 0;               // see Givers
   std::vector<Followed> followed;  // the latest of each era, and the latest first
   std::optional<Replaced> replaced;
   bool undone = false;  // 0.5.1 had revoked its giver, so it only carries `replaced`

@@ -41,6 +41,7 @@ bool admit(RecordSet& records, Mac phone, Seconds length) {
   order.until = length > 0s ? records.after(length) : 0;
   order.length = length.count();
   order.giver = records.givers().own();
+  order.mark = records.givers().own_mark();
   order.era = records.stamp().era;
   order.set_time(std::max(records.stamp().time, found ? Order(*found).stamp().time + 1ms : 1s));
   if (found) {
@@ -51,7 +52,7 @@ bool admit(RecordSet& records, Mac phone, Seconds length) {
       order.record.ends = RecordSet::end_in_slot_of(found->ends, records.after(kLongestAdmission));
     order.record.ends = std::max(order.record.ends, found->ends + 1);
   }
-  return records.merge(order.put_together());
+  return records.give(order.put_together());
 }
 
 Record later_admission(const OrderClock& clock, const Record& held, const Record& heard) {
@@ -98,6 +99,8 @@ std::optional<Record> redated_order(const RecordSet& records, const Record& reco
 }
 
 uint32_t giver_of(const Record& order) { return Order(order).giver; }
+
+bool is_denial(const Record& order) { return order.version == 0 && Order(order).until == 0; }
 
 bool is_long_kept(const Record& admission) {
   return Seconds(admission.ends - Order(admission).until) > kOrderRemembered;

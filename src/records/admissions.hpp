@@ -35,6 +35,8 @@ struct Jump {
 std::optional<Record> redated_order(const RecordSet& records, const Record& record, const Jump& jump);
 
 uint32_t giver_of(const Record& order);
+// It says only that its giver has given no order for that phone.
+bool is_denial(const Record& order);
 bool is_long_kept(const Record& admission);
 
 // In the past if the phone is not admitted.

@@ -64,6 +64,12 @@ Bytes records_in(Bytes entry) {
   return clocks_in(Reader(rest)) ? Bytes() : rest;
 }
 
+void visit(Bytes file, const std::function<void(const Record&)>& act) {
+  for (const Bytes entry : store::read(file).entries) {
+    for (Unpacker in(records_in(entry)); const Record* record = in.next();) act(*record);
+  }
+}
+
 class Entries {
  public:
   Entries(Writer& file, Duration clock) : file_(file) { entry_.u32(clock / 1s); }
@@ -148,8 +154,21 @@ void ExpiringFile::load(Bytes file) {
 
 void ExpiringFile::on_found(Bytes file) {
   replace_ = hurried_ = true;
+  load_clocks(records_, file);
+  // Until now this router could not know which of the orders in its name it gave.
+  std::set<uint64_t> doubted;
+  visit(file, [&](const Record& record) {
+    if (record.is_private()) doubted.insert(record.name.subject);
+  });
+  visit(file, [&](Record record) {
+    record.dated = false;
+    if (records_.is_in_own_name(record) && !doubted.contains(record.name.subject)) records_.give(record);
+  });
   load(file);
 }
+
+// A file only grows, so the next start would find it there again.
+void ExpiringFile::on_dropped(const Name& name) { replace_ |= name.kind == Kind::put_aside; }
 
 void ExpiringFile::on_record(const Record& record) {
   if (!record.expires() || loading_ || replace_) return;

@@ -34,6 +34,7 @@ class ExpiringFile final : RecordSet::Watcher {
 
  private:
   void on_record(const Record& record) override;
+  void on_dropped(const Name& name) override;
   void on_relied_on(const Name& name) override;
   void load(Bytes file);
   bool may_write() const;

@@ -2,22 +2,28 @@
 
 #include <utility>
 
+#include "records/admission_order.hpp"
 #include "records/members.hpp"
 
 namespace tidemesh::records {
-namespace {
 
-// It changes at each recovery, so that the thief's orders stay void.
-uint32_t giver_id(uint32_t router, uint8_t recoveries) {
-  constexpr uint32_t kStep = 0x9e'3779;  // far from the ids of one batch of routers
-  return (router + recoveries * kStep) & 0xff'ffff;
+bool Givers::is_marked(const Record& order) const {
+  return mark_ != 0 && AdmissionOrder(order).mark == mark_;
 }
 
-}  // namespace
+bool Givers::follow_key() {
+  if (!members_only_ || keys_ == settings_.keys) return false;
+  keys_ = settings_.keys;
+  const uint32_t before = std::exchange(mark_, mark_of(change_, settings_.keys));
+  revision_ += mark_ != before ? 1 : 0;
+  return mark_ != before;
+}
 
 bool Givers::on_record(const Record& record) {
   if (record.expires()) return false;
   if (record.name == kKeyChange) {
+    change_ = record;
+    keys_.reset();
     const bool before = std::exchange(members_only_, ends_strangers_orders(record));
     return members_only_ && !before;
   }
@@ -30,8 +36,7 @@ bool Givers::on_record(const Record& record) {
   enrolled_.insert(giver);
   if (!member.revoked) revoked_.erase(giver);
   const size_t before = revoked_.size();
-  for (int each = 0; each < member.recoveries + (member.revoked ? 1 : 0); ++each)
-    revoked_.insert(giver_id(router, each));
+  revoked_.merge(revoked_givers(router, member));
   revoked_.erase(kUnknownGiver);
   return revoked_.size() > before;
 }

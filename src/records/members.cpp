@@ -35,10 +35,19 @@ Buffer purpose() {
 
 Buffer binding(uint32_t router, uint32_t version) { return Writer().u32(router).u32(version).take(); }
 
+// A Bloom filter, since any number of routers may have been revoked, and a change must fit a Hello. With 50
+// of them, it wrongly bars one member in 900, which then needs the copy that the operator sealed.
+constexpr size_t kFilterBytes = 96;
+constexpr uint64_t kBitsForEach = 6;
+
+size_t bit_of(uint32_t giver, uint32_t version, uint64_t turn) {
+  return mix(mix(uint64_t{version} << 32 | giver) + turn) % (8 * kFilterBytes);
+}
+
 // What follows the hash in a change's value, unless 0.5.0 gave it.
 struct Extent {
   uint32_t copies = 0;
-  std::string revoked;  // as hash_of_ids gives them
+  std::string revoked;  // that filter of their ids as givers; 0.5.1 had a shorter hash
   // Earlier releases left admissions in unknown names alone, and their files must open whole.
   bool ends_strangers_orders = false;
   auto fields() { return std::tie(copies, revoked, ends_strangers_orders); }
@@ -49,11 +58,10 @@ std::optional<Extent> extent_of(const Record& change) {
   return value_of<Extent>({.value = change.value.substr(kHashSize)});
 }
 
-std::string hash_of_ids(const std::set<uint32_t>& routers) {
-  Writer out;
-  out.u32(routers.size());
-  for (const uint32_t router : routers) out.u32(router);
-  return hash_of(out.bytes());
+// Empty if the change has none.
+std::string filter_of(const Record& change) {
+  const std::string filter = extent_of(change).value_or(Extent()).revoked;
+  return filter.size() == kFilterBytes ? filter : "";
 }
 
 bool fits(const Record& sealed, const Record& change) {
@@ -80,6 +88,18 @@ std::optional<Member> find_member(const RecordSet& records, uint32_t router) {
   return record ? std::optional(member_in(*record)) : std::nullopt;
 }
 
+uint32_t giver_id(uint32_t router, uint8_t recoveries) {
+  constexpr uint32_t kStep = 0x9e'3779;  // far from the ids of one batch of routers
+  return (router + recoveries * kStep) & 0xff'ffff;
+}
+
+std::set<uint32_t> revoked_givers(uint32_t router, const Member& member) {
+  std::set<uint32_t> givers;
+  for (int each = 0; each < member.recoveries + (member.revoked ? 1 : 0); ++each)
+    givers.insert(giver_id(router, each));
+  return givers;
+}
+
 Record border_record(uint32_t router, bool listed, uint32_t version) {
   return {.name = {Kind::border, router}, .version = version, .value = listed ? "\1" : ""};
 }
@@ -96,13 +116,29 @@ std::optional<std::set<uint32_t>> listed_borders(const RecordSet& records) {
 }
 
 Record key_change_record(const DistrictKey& key, uint32_t copies, const std::set<uint32_t>& revoked) {
+  std::array<uint8_t, kFilterBytes> filter{};
+  for (const uint32_t giver : revoked) {
+    for (uint64_t turn = 0; turn < kBitsForEach; ++turn) {
+      const size_t bit = bit_of(giver, key.version, turn);
+      filter.at(bit / 8) |= 1 << bit % 8;
+    }
+  }
   return {.name = kKeyChange,
           .version = key.version,
-          .value = hash_of(key.key) + to_value(Extent{copies, hash_of_ids(revoked), true})};
+          .value = hash_of(key.key) + to_value(Extent{copies, {filter.begin(), filter.end()}, true})};
 }
 
 bool ends_strangers_orders(const Record& change) {
   return extent_of(change).value_or(Extent()).ends_strangers_orders;
+}
+
+uint32_t mark_of(const Record& change, const std::vector<Key>& keys) {
+  for (const Key& key : keys) {
+    if (!change.value.starts_with(hash_of(key))) continue;
+    const std::string hash = hash_of(Writer().put(purpose()).put(key).bytes());
+    return std::max(1U, Reader(Buffer(hash.begin(), hash.end())).u32());
+  }
+  return 0;
 }
 
 bool is_latest_key(const RecordSet& records, const Key& key) {
@@ -172,12 +208,20 @@ bool holds_all_copies(const RecordSet& records) {
 
 bool may_pass_key_on(const RecordSet& records) {
   const std::optional<Record> change = records.find(kKeyChange);
-  if (!change) return false;
-  std::set<uint32_t> revoked;
-  for (const Record& member : records.all_of(Kind::member)) {
-    if (member.version <= change->version && member_in(member).revoked) revoked.insert(member.name.subject);
+  return change && !filter_of(*change).empty();
+}
+
+bool is_member(const RecordSet& records, uint32_t router) {
+  const std::optional<Member> member = find_member(records, router);
+  if (!member || member->revoked) return false;
+  const Record change = records.find(kKeyChange).value_or(Record());
+  const std::string filter = filter_of(change);
+  if (filter.empty()) return true;
+  for (uint64_t turn = 0; turn < kBitsForEach; ++turn) {
+    const size_t bit = bit_of(giver_id(router, member->recoveries), change.version, turn);
+    if ((static_cast<uint8_t>(filter[bit / 8]) >> bit % 8 & 1) == 0) return true;
   }
-  return extent_of(*change).value_or(Extent()).revoked == hash_of_ids(revoked) && holds_all_copies(records);
+  return false;
 }
 
 // The secret that seals it depends on all that is sealed, so it is never used for anything else.

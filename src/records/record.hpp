@@ -24,7 +24,8 @@ enum class Kind : uint8_t {
   pardon,
   exposed_key,  // only in the files of earlier releases
   admission = 128,
-  overruled  // an order of admission that lost to another router's, for the day when that one is revoked
+  overruled,  // an order of admission that lost to another router's, for the day when that one is revoked
+  put_aside   // see OwnOrders; no other router gets it
 };
 
 struct Name {
@@ -58,6 +59,7 @@ struct Record {
   bool withdrawn() const { return !expires() && value.empty(); }
   bool is_admission() const { return name.kind == Kind::admission && expires(); }
   bool is_admission_order() const { return is_admission() || (name.kind == Kind::overruled && expires()); }
+  bool is_private() const { return name.kind == Kind::put_aside; }
   bool well_formed() const {
     return value.size() <= kLongestValue && signature.size() <= kLongestSignature &&
            (!void_from || (*void_from <= name.number && withdrawn()));

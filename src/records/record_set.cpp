@@ -6,6 +6,7 @@
 
 #include "core/sealed.hpp"
 #include "records/admission_order.hpp"
+#include "records/members.hpp"
 #include "records/signing.hpp"
 
 namespace tidemesh::records {
@@ -36,6 +37,8 @@ RecordSet::Share share_of(const Record& record) {
       return RecordSet::admissions;
     case Kind::overruled:
       return RecordSet::overruled;
+    case Kind::put_aside:
+      return RecordSet::put_aside;
   }
   return RecordSet::unknown;
 }
@@ -52,13 +55,14 @@ bool covers_as_signed(const Record& wide, const Record& narrow) {
          narrow.name <= wide.name && (wide.name != narrow.name || wide.void_from != narrow.void_from);
 }
 
+}  // namespace
+
 // A CRC is linear, so the changes of two records could cancel if it were not mixed.
-uint32_t fingerprint(Record record) {
+uint32_t RecordSet::sum_of(Record record) {
+  if (record.is_private()) return 0;
   record.dated = false;
   return mix(mix(record.name.subject) + checksum(pack_alone(record)));
 }
-
-}  // namespace
 
 size_t RecordSet::slot_of(const Record& record) {
   if (record.expires()) return (record.ends - 1) / kSlotSeconds % kExpiringSlots;
@@ -80,24 +84,27 @@ void RecordSet::hear_clock(Duration reading, const Stamp& stamp, std::span<const
     if (!drift_.try_spend(context_.now, jump / 1.0s)) beyond_drift_ += jump;
     if (std::max(jump, beyond_drift_) >= kWorthRedating) redate_orders(jump);
   }
-  poll();
+  forget_ended();
 }
 
 void RecordSet::redate_orders(Duration last_jump) {
   const Jump jump{last_jump, std::exchange(beyond_drift_, 0s)};
   std::vector<uint64_t> phones;
+  std::vector<Name> own;
   records_.revise(UINT32_MAX, [&](Record& record) {
-    if (!record.is_admission_order()) return true;
+    if (!record.is_admission_order() && !record.is_private()) return true;
     if (const std::optional<Record> moved = redated_order(*this, record, jump)) {
       account(record, -1);
       record = *moved;
       if (!record.is_admission()) phones.push_back(record.name.subject);
+      if (count(put_aside) > 0 && is_in_own_name(record)) own.push_back(record.name);
       account(record, 1);
       for (Watcher* watcher : watchers_) watcher->on_record(record);
     }
     record.dated = record.dated || is_dated(*this, record);
     return true;
   });
+  for (const Name& name : own) own_orders_.on_kept(find(name).value());
   for (const uint64_t phone : phones) retry_overruled(phone);
 }
 
@@ -107,6 +114,12 @@ Second RecordSet::after(Seconds length) {
 }
 
 void RecordSet::poll() {
+  forget_ended();
+  if (givers_.follow_key()) own_orders_.look_at_all();
+  own_orders_.poll();
+}
+
+void RecordSet::forget_ended() {
   if (clock() < Seconds(horizon_) + Seconds(kSlotSeconds)) return;
   horizon_ = clock() / Seconds(kSlotSeconds) * kSlotSeconds;
   records_.revise(horizon_, [this](const Record& record) {
@@ -150,6 +163,9 @@ bool RecordSet::is_news(const Record& record) const { return beats(record, find(
 // A signature is slow to check, and each neighbour sends the same record.
 bool RecordSet::hear(Record record) {
   record.dated = false;
+  // Only a file has either.
+  if (record.is_private() || (record.is_admission_order() && AdmissionOrder(record).replaced)) return false;
+  if (is_in_own_name(record)) return own_orders_.hear(record);
   const std::optional<PublicKey>& signer = context_.settings.operator_key;
   // Never settings, or `enrol` would later sign those that any router had made up.
   const bool on_trust = !signer && context_.settings.unsigned_orders && record.name.kind != Kind::settings;
@@ -162,12 +178,27 @@ bool RecordSet::hear(Record record) {
   return merge(record);
 }
 
+bool RecordSet::is_in_own_name(const Record& record) const {
+  return record.is_admission_order() && givers_.own() != kUnknownGiver && giver_of(record) == givers_.own();
+}
+
+bool RecordSet::give(const Record& order) {
+  if (!is_in_own_name(order)) return merge(order);
+  const uint64_t refusals = refusals_;
+  own_orders_.withdraw_denial(order.name.subject);
+  const bool news = merge(order);
+  if (refusals_ == refusals) own_orders_.on_given(order);
+  return news;
+}
+
 bool RecordSet::merge(const Record& record) {
   if (drafts_) {
     drafts_->push_back(record);
     return true;
   }
   if (!record.well_formed() || (record.expires() && record.ends <= horizon_)) return false;
+  if (record.is_private() && (!record.expires() || record.name.number != context_.id.hardware()))
+    return false;
   if (!record.is_admission_order())
     return record.void_from ? take_span(record) : take(record, find(record.name));
   const bool news = take_order(record);
@@ -177,7 +208,11 @@ bool RecordSet::merge(const Record& record) {
 
 bool RecordSet::merge(Bytes packed) {
   Unpacker in(packed);
-  while (const Record* next = in.next()) hear(*next);
+  while (const Record* next = in.next()) {
+    Record record = *next;
+    record.dated = false;
+    needs_signature(record) ? hear(std::move(record)) : merge(record);
+  }
   return in.ok();
 }
 
@@ -194,6 +229,7 @@ bool RecordSet::take_order(Record order) {
     ++refusals_;
     return false;
   }
+  if (!make_way_for(order, parts.giver)) return false;
   const bool lost_before = order.name.kind == Kind::overruled;
   if (lost_before) {
     news = take_overruled(order);
@@ -205,8 +241,30 @@ bool RecordSet::take_order(Record order) {
   if (lost_before && parts.is_below(held) && held.surely_follows(parts) && order.ends <= old->ends)
     return news;
   const Record later = later_admission(order_clock_, *old, order);
-  if (held.giver != parts.giver) news |= take_overruled(giver_of(later) == parts.giver ? *old : order);
+  if (held.giver != parts.giver) {
+    const bool wins = giver_of(later) == parts.giver;
+    const uint64_t refusals = refusals_;
+    news |= take_overruled(wins ? *old : order);
+    // Or a thief could fill that room, and then end admissions for good.
+    if (wins && refusals_ != refusals && !is_denial(*old)) return news;
+  }
   return take(later, old) || news;
+}
+
+// An order with the mark voids its giver's others for that phone, whatever their stamps. False if it is void.
+bool RecordSet::make_way_for(const Record& order, uint32_t giver) {
+  if (!givers_.has_mark()) return true;
+  const bool marked = givers_.is_marked(order);
+  const uint64_t phone = order.name.subject;
+  for (const Name& name : {Name{Kind::admission, phone}, Name{Kind::overruled, phone, giver}}) {
+    const std::optional<Record> held = find(name);
+    if (!held || !held->is_admission_order() || giver_of(*held) != giver ||
+        givers_.is_marked(*held) == marked)
+      continue;
+    if (!marked) return false;
+    drop(*held);
+  }
+  return true;
 }
 
 bool RecordSet::take_overruled(Record order) {
@@ -216,13 +274,15 @@ bool RecordSet::take_overruled(Record order) {
   return take(old && old->expires() ? later_admission(order_clock_, *old, order) : order, old);
 }
 
-bool RecordSet::take(const Record& record, const std::optional<Record>& old) {
-  if (!beats(record, old)) return false;
+bool RecordSet::has_room(const Record& record, const std::optional<Record>& old) {
   const Share share = share_of(record);
   Amount others = used_[share];
   if (old && share_of(*old) == share) others = {others.records - 1, others.bytes - bytes_of(*old)};
+  Amount most = kMost[share];
+  // An order that is given again must not fail for the size of its mark.
+  if (record.is_admission_order() && givers_.is_marked(record)) most.bytes += most.records * sizeof(uint32_t);
   if (!forgets_oldest(record) &&
-      (others.records >= kMost[share].records || others.bytes + bytes_of(record) > kMost[share].bytes)) {
+      (others.records >= most.records || others.bytes + bytes_of(record) > most.bytes)) {
     constexpr std::array kNames{"",
                                 "switches",
                                 "bans",
@@ -230,14 +290,22 @@ bool RecordSet::take(const Record& record, const std::optional<Record>& old) {
                                 "enrolled routers",
                                 "",
                                 "overruled admissions",
+                                "admissions in its name",
                                 "records of a later release"};
     ++refusals_;
     context_.problem("records.full", fmt::format("this router has no room for more {}", kNames[share]));
     return false;
   }
+  return true;
+}
+
+bool RecordSet::take(const Record& record, const std::optional<Record>& old) {
+  if (!beats(record, old) || !has_room(record, old)) return false;
   if (old) remove(*old);
   if (!keep(record, old.has_value())) return false;
   if (givers_.on_record(record)) drop_void_orders();
+  if (record.name == kKeyChange && givers_.follow_key()) own_orders_.look_at_all();
+  if (is_in_own_name(record)) own_orders_.on_kept(record);
   return true;
 }
 
@@ -324,6 +392,11 @@ void RecordSet::retry_overruled(uint64_t phone) {
   }
 }
 
+void RecordSet::drop(const Record& record) {
+  remove(record);
+  for (Watcher* watcher : watchers_) watcher->on_dropped(record.name);
+}
+
 void RecordSet::remove(const Record& record) {
   records_.erase(record.name);
   account(record, -1);
@@ -340,7 +413,7 @@ void RecordSet::account(const Record& record, int sign) {
     lasting_counts_[record.name.kind] += sign;
     ++lasting_revision_;
   }
-  const uint32_t change = sign * fingerprint(record);
+  const uint32_t change = sign * sum_of(record);
   slot_sums_.resize(kSlots);
   slot_sums_[slot_of(record)] += change;
   sum_ += change;

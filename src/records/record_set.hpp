@@ -3,6 +3,7 @@
 #include "base/jump_limit.hpp"
 #include "records/givers.hpp"
 #include "records/order_clock.hpp"
+#include "records/own_orders.hpp"
 #include "records/packed_records.hpp"
 
 namespace tidemesh::records {
@@ -20,7 +21,7 @@ class RecordSet {
     virtual ~Watcher() { std::erase(watched_.watchers_, this); }
     // It may read the set only if the record lasts, and never change it.
     virtual void on_record(const Record& record) = 0;
-    // Its giver has been revoked. The set must not be used.
+    // Its giver has been revoked, or has given its word again. The set must not be used.
     virtual void on_dropped(const Name& /*name*/) {}
     virtual void on_relied_on(const Name& /*name*/) {}
 
@@ -37,6 +38,7 @@ class RecordSet {
     members,
     pardons,
     overruled,
+    put_aside,
     unknown,
     share_count
   };
@@ -52,12 +54,14 @@ class RecordSet {
                                                           {32768, 5 << 20},
                                                           {1024, 128 << 10},
                                                           {750'000, 12 << 20},
+                                                          {1'000'000, 24 << 20},
                                                           {8192, 512 << 10}}};
 
   // Two sets are compared slot by slot. Records that were made at about the same time end at about the same
   // time, so slots go by the end, and what a router has missed lies in few of them.
   static constexpr size_t kSlots = 640;
   static size_t slot_of(const Record& record);
+  static uint32_t sum_of(Record record);
   // The first end from `earliest` on that has the slot of `like`.
   static Second end_in_slot_of(Second like, Second earliest);
 
@@ -92,13 +96,16 @@ class RecordSet {
   // The same for anyone else's, which may need the operator's signature.
   bool hear(Record record);
   bool is_news(const Record& record) const;
-  // Hears each. False if the bytes are malformed; the records before the fault are taken.
+  // For an order of admission that this router gives, or whose disk has come late.
+  bool give(const Record& order);
+  bool is_in_own_name(const Record& record) const;
+  // From a disk. False if the bytes are malformed; the records before the fault are taken.
   bool merge(Bytes packed);
   // Rises with each record that is turned away, for its giver, or for want of a signature or of room.
   uint64_t refusals() const { return refusals_; }
   // This router's own phones need that record, so it must outlast a power cut.
   void rely_on(const Name& name);
-  // Forgets what has ended. It needs no timer, since nothing is lost if it is late.
+  // Forgets what has ended, and gives orders again. It needs no timer, since nothing is lost if it is late.
   void poll();
 
   // The record with that name, or the span that has voided it.
@@ -120,6 +127,12 @@ class RecordSet {
   uint32_t sum(size_t slot) const { return slot_sums_.empty() ? 0 : slot_sums_[slot]; }
 
  private:
+  friend class OwnOrders;
+
+  void forget_ended();
+  bool has_room(const Record& record, const std::optional<Record>& old);
+  bool make_way_for(const Record& order, uint32_t giver);
+  void drop(const Record& record);
   bool beats(const Record& record, const std::optional<Record>& old) const;
   bool take(const Record& record, const std::optional<Record>& old);
   bool take_order(Record order);
@@ -146,7 +159,8 @@ class RecordSet {
   std::array<Amount, share_count> used_{};
   size_t expiring_ = 0;
   size_t long_kept_ = 0;
-  Givers givers_{context_.id.hardware()};
+  Givers givers_{context_.id.hardware(), context_.settings};
+  OwnOrders own_orders_{*this};
   std::map<Kind, size_t> lasting_counts_;
   uint32_t sum_ = 0;
   std::vector<uint32_t> slot_sums_;

@@ -56,6 +56,7 @@ void run(Bytes input) {
   holds_all_copies(router.set);
   if (const std::optional<records::Record> record = records::unpack_alone(input)) {
     member_in(*record);
+    is_member(router.set, record->name.subject);
     find_sealed_key(router.set, record->name.subject);
     unseal_key(*record, {});
   }

@@ -1,7 +1,8 @@
-// Input: messages about a bundle, for a router that is fetching one, and then the fields of a signed
-// manifest.
+// Input: messages about a bundle or records, for a router that is fetching both, and then the fields of a
+// signed manifest.
 #include <cassert>
 
+#include "records/admissions.hpp"
 #include "support/admin_node.hpp"
 #include "support/memory_shelf.hpp"
 
@@ -17,6 +18,7 @@ void run(Bytes input) {
   net.link(0, 1);
   test::MemoryShelf full(net.context(0), bundles);
   test::MemoryShelf empty(net.context(1), bundles);
+  for (uint32_t phone = 0; phone < 200; ++phone) admit(net[1].admin.records, Mac::of(phone << 20), 1h);
   net[0].admin.spreader.resume(full, bundles[0].manifest, bundles[0].manifest.size);
   net[1].admin.spreader.resume(empty, {}, 0);
   net.run_until([&] { return net.peek(1).admin.spreader.have() != 0; }, 1min);
@@ -26,8 +28,12 @@ void run(Bytes input) {
   Reader steps(input);
   while (const uint8_t size = steps.u8()) {
     Reader in(steps.take(size));
-    const auto topic = static_cast<Topic>(static_cast<int>(Topic::bundle_offer) + in.u8() % 3);
-    dispatch(net[1].admin.spreader, sender, topic, in);
+    using enum Topic;
+    constexpr std::array kTopics{bundle_offer, bundle_want,  bundle_piece,
+                                 record_pull,  record_offer, record_choice};
+    const Topic topic = kTopics.at(in.u8() % kTopics.size());
+    if (!dispatch(net[1].admin.spreader, sender, topic, in))
+      dispatch(net[1].admin.replicator, sender, topic, in);
     net.run(20ms);
   }
   assert(empty.wrong_blocks == 0 && net[1].admin.spreader.manifest().serial == 1ms);

@@ -60,7 +60,7 @@ ADDITIONS = {
     },
     # A kind that expires.
     "records/admissions.cpp": {
-        "return records.merge(":
+        "return records.give(":
             'records.merge({.name = {Kind{200}, phone.number()},'
             ' .ends = order.record.ends, .value = "n"}); OLD',
     },

@@ -20,14 +20,15 @@ struct LoneSet {
   std::vector<records::Record> all() const {
     std::vector<records::Record> found;
     set.scan({}, [&](const records::Record& record) {
-      found.emplace_back(record).dated = false;
+      if (!record.is_private()) found.emplace_back(record).dated = false;
       return true;
     });
     return found;
   }
   void hear(const LoneSet& other) {
     set.hear_clock(other.set.clock());
-    for (const records::Record& record : other.all()) set.merge(record);
+    for (const records::Record& record : other.all())
+      record.is_admission_order() ? set.hear(record) : set.merge(record);
   }
   void run(Duration time) {
     context.now += time;

@@ -189,17 +189,20 @@ def test_a_router_whose_disk_is_late_keeps_a_revoked_one_out(net: Network) -> No
     assert [each["note"] for each in late.ctl("neighbours")] == ["different key"]
 
 
+def let_only_hellos_cross(edge: Router, other: Router) -> None:
+    edge.run("nft -f -", stdin=f"""table inet poor {{ chain in {{ type filter hook input priority 0;
+        iifname "to-{other.name}" udp dport 6696 ip6 daddr != ff02::1:6 drop; }}; }}""")
+
+
 @pytest.mark.long
-def test_a_router_that_got_only_its_own_copy_stays_with_its_side(net: Network) -> None:
+def test_a_router_that_got_only_its_own_copy_takes_its_side_along(net: Network) -> None:
     thief, desk, edge, far = routers = net.line(4)
     operator, gap = Operator(desk), net.links[1]
     operator.start_and_enrol(net, *routers)
     gap.cut()
     wait_for("the split", lambda: desk.number("routers") == 2)
     revoke(operator, thief, desk)
-    # Hellos cross, but no link can open.
-    edge.run("nft -f -", stdin=f"""table inet poor {{ chain in {{ type filter hook input priority 0;
-        iifname "to-{desk.name}" udp dport 6696 ip6 daddr != ff02::1:6 drop; }}; }}""")
+    let_only_hellos_cross(edge, desk)
     gap.mend()
     edge.daemon.wait_for_output("has sent a new key")
     gap.cut()
@@ -208,11 +211,30 @@ def test_a_router_that_got_only_its_own_copy_stays_with_its_side(net: Network) -
     net.settle(edge, far)
     far.ctl("admit", VICTIM)
     wait_for("its neighbour's word", lambda: bool(edge.ctl("admissions")))
+    far.daemon.wait_for_output("old key is no longer accepted")
     edge.run("nft delete table inet poor")
     gap.mend()
-    for router in [edge, far]:
-        router.daemon.wait_for_output("old key is no longer accepted")
     net.settle(desk, edge, far)
+
+
+@pytest.mark.long
+def test_a_router_that_got_only_its_own_copy_heeds_no_thief_with_a_members_id(net: Network) -> None:
+    absent, desk, edge, thief = routers = net.line(4)
+    operator, gap = Operator(desk), net.links[1]
+    operator.start_and_enrol(net, *routers)
+    gap.cut()
+    wait_for("the split", lambda: desk.number("routers") == 2)
+    revoke(operator, thief, desk)
+    thief.stop()
+    thief.run("find state -mindepth 1 -delete")
+    thief.write("state/identity", f"02:00:00:{bytes.fromhex(absent.ctl('status')['id'][:6]).hex(':')}\n")
+    let_only_hellos_cross(edge, desk)
+    gap.mend()
+    edge.daemon.wait_for_output("has sent a new key")
+    gap.cut()
+    thief.start()
+    assert thief.ctl("status")["id"][:6] == absent.ctl("status")["id"][:6]
+    holds_for("the thief's solitude", lambda: edge.number("neighbours") == 0, 20)
 
 
 def test_a_district_that_has_lost_the_sent_key_lets_no_phone_out_until_it_is_sent_another(net: Network) -> None:

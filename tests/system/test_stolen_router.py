@@ -2,10 +2,13 @@
 
 import contextlib
 import json
+import re
 import socket
+import socketserver
+import threading
 import time
 from pathlib import Path
-from typing import Any, Iterator
+from typing import Any, Callable, Iterator
 
 import pytest
 
@@ -161,6 +164,89 @@ def test_a_thief_can_neither_ban_nor_unban_nor_become_a_border(net: Network) -> 
     assert [route["via"]["name"] for route in defaults] == ["to-border"]
     operator.signs("unban", NUISANCE)
     wait_for("the unban", lambda: not bans(post))
+
+
+@contextlib.contextmanager
+def relaying(desk: Router, path: Path, change: Callable[[bytes], bytes]) -> Iterator[None]:
+    """A control socket that passes each request to the desk's, and changes the answer."""
+    class Relay(socketserver.StreamRequestHandler):
+        def handle(self) -> None:
+            with socket.socket(socket.AF_UNIX) as daemon:
+                daemon.connect(f"/proc/{desk.pid}/root/run/tidemesh/control")
+                daemon.sendall(self.rfile.readline())
+                daemon.shutdown(socket.SHUT_WR)
+                self.wfile.write(change(daemon.makefile("rb").read()))
+
+    with socketserver.UnixStreamServer(str(path), Relay) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield
+        finally:
+            server.shutdown()
+
+
+def test_no_ban_is_signed_under_the_name_of_another_phones(net: Network) -> None:
+    desk, _ = net.line(2)
+    operator, path = Operator(desk), desk.folder / "relay"
+    operator.start_and_enrol(net, desk)
+    drafts = []
+
+    def draft_as_the_first(answer: bytes) -> bytes:
+        if not (found := re.search(rb'"drafts":\["(\w+)"', answer)):
+            return answer
+        drafts.append(found[1])
+        first, second = (each.replace(":", "").encode() for each in (NUISANCE, VICTIM))
+        return answer.replace(found[1], drafts[0].replace(first, second)) if drafts[1:] else answer
+
+    with relaying(desk, path, draft_as_the_first):
+        for phone in [NUISANCE, VICTIM]:
+            operator.signs("-s", str(path), "ban", phone)
+    assert len(drafts) == 2 and bans(desk) == [NUISANCE, VICTIM]
+    operator.signs("unban", VICTIM)
+    assert bans(desk) == [NUISANCE]
+
+
+def test_the_names_of_signed_bans_are_joined_once_they_are_lifted(net: Network) -> None:
+    desk, _ = net.line(2)
+    operator = Operator(desk)
+    operator.start_and_enrol(net, desk)
+    sizes = []
+    for _ in range(64):
+        operator.signs("ban", NUISANCE)
+        operator.signs("unban", NUISANCE)
+        sizes.append((desk.folder / "state/notices").stat().st_size)
+    assert sizes[-1] - sizes[0] < 800
+
+
+def test_revoke_undoes_what_the_thief_did_under_a_members_id(net: Network) -> None:
+    portal, desk, thief = routers = net.line(3)
+    operator = Operator(desk)
+    operator.start_and_enrol(net, *routers)
+    stolen_id, portals_id = (each.ctl("status")["id"][:6] for each in (thief, portal))
+
+    def admitted(router: Router) -> list[str]:
+        return [each["phone"] for each in router.ctl("admissions")]
+
+    portal.ctl("admit", VICTIM)
+    wait_for("the admission", lambda: admitted(desk) == [VICTIM])
+    for router in [portal, thief]:
+        router.stop()
+    wait_for("the desk to be alone", lambda: desk.number("routers") == 1)
+    thief.run("find state -mindepth 1 -delete")
+    thief.write("state/identity", f"02:00:00:{bytes.fromhex(portals_id).hex(':')}\n")
+    net.start(thief)
+    wait_for("the thief's catch-up", lambda: admitted(thief) == [VICTIM])
+    assert thief.ctl("status")["id"][:6] == portals_id
+    thief.ctl("unadmit", VICTIM)
+    thief.ctl("admit", NUISANCE, "300d")
+    wait_for("its orders", lambda: admitted(desk) == [NUISANCE])
+    thief.stop()
+    net.start(portal)
+    wait_for("them at their supposed giver", lambda: admitted(portal) == [NUISANCE])
+    portal.stop()
+    net.start(portal)
+    operator.signs("revoke", "--force", stolen_id)
+    wait_for("their undoing", lambda: admitted(desk) == admitted(portal) == [VICTIM], 30)
 
 
 def test_enrol_signs_the_bans_from_before_the_operators_key(net: Network) -> None:

@@ -190,6 +190,21 @@ TEST_F(Admissions, AMergeSendsLittleMoreThanTheDifference) {
   EXPECT_LT(admin_bytes(net_) - before, 20'000U);
 }
 
+TEST_F(Admissions, APullBringsLittleThatTheRouterHasThoughAllEndTogether) {
+  for (uint32_t i = 0; i < 20'000; ++i) admit(at(0), visitor(1000 + i), 24h);
+  ASSERT_TRUE(net_.run_until([this] { return records_agree(net_); }, 1min));
+  split();
+  for (uint32_t i = 0; i < 6; ++i)
+    at(i % 2 == 0 ? 0 : 3)
+        .merge({.name = records::admission_of(visitor(i)),
+                .ends = at(0).find(records::admission_of(visitor(1000))).value().ends});
+  net_.run(5s);
+  const uint64_t before = admin_bytes(net_);
+  merge();
+  EXPECT_EQ(at(3).expiring(), 20'006U);
+  EXPECT_LT(admin_bytes(net_) - before, 25'000U);
+}
+
 TEST_F(Admissions, AnEmptyRouterGetsOneCopyAndFirstWhatCannotWait) {
   net_ = town(4, 3);
   fill(50'000);

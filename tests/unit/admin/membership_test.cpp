@@ -85,13 +85,15 @@ TEST_F(SignedDistrict, ARecordThatFoundNoRoomArrivesOnceThereIsSome) {
   EXPECT_TRUE(at(1).find({Kind{77}}));
 }
 
-TEST_F(SignedDistrict, TheKeyIsPassedOnOnlyByARouterThatKnowsWhoWasRevoked) {
+// Its neighbour has heard only the change, and none of the copies or revocations that went with it.
+TEST_F(SignedDistrict, TheKeyIsPassedOnOnlyToAMemberThatTheChangeDoesNotShutOut) {
   const records::DistrictKey key{7, default_settings().keys.at(0)};
-  give({records::member_record(hardware_of(3), {.key = hpke::recipient_of(kRouter)}, 1),
-        key_change_record(key, 0, {99})});
+  records::Member member{.key = hpke::recipient_of(kRouter)};
+  give({records::member_record(hardware_of(3), member, 1), key_change_record(key, 9, {hardware_of(3), 99})});
   restart_with_another_key(3);
   EXPECT_TRUE(net_.context(3).passed_on_key.empty());
-  give({records::member_record(99, {.revoked = true}, key.version)});
+  member.recoveries = 1;
+  give({records::member_record(hardware_of(3), member, 2)});
   EXPECT_EQ(unseal_key(records::unpack_alone(net_.context(3).passed_on_key).value(), kRouter).value().key,
             key.key);
 }
@@ -110,18 +112,6 @@ TEST_F(SignedDistrict, AnOutgoingKeyKeepsAMembersLinkAliveButCarriesNoWordOfIt) 
   EXPECT_EQ(std::ranges::count_if(net_[2].speaker.neighbours(), is_up), 1) << "the revoked one's is not";
   take_new_key(1);
   net_.run(8s);
-  EXPECT_GT(admitted_until(at(2), visitor(1)), net_.now());
-  EXPECT_LT(admitted_until(at(2), visitor(3)), net_.now());
-}
-
-TEST_F(SignedDistrict, AnOutgoingKeyThatIsHeededIsOnlyForMembers) {
-  for (size_t router = 0; router < net_.size(); ++router)
-    give({records::member_record(hardware_of(router), {.revoked = router == 3}, 1)});
-  take_new_key(2);
-  net_.context(2).settings.heeds_outgoing_keys = true;
-  net_.run(1s);
-  for (const size_t router : {1, 3}) admit(at(router), visitor(router), 1h);
-  net_.run(20s);
   EXPECT_GT(admitted_until(at(2), visitor(1)), net_.now());
   EXPECT_LT(admitted_until(at(2), visitor(3)), net_.now());
 }
@@ -245,6 +235,19 @@ TEST(SealedKey, OfTwoWithOneVersionEveryRouterGetsTheSame) {
   for (uint32_t router = 0; router < 8; ++router)
     keys.insert(unseal_key(find_sealed_key(district.set, router).value(), kRouter).value().key);
   EXPECT_EQ(keys.size(), 1U);
+}
+
+TEST(Members, AChangeOfKeyShutsOutAllThatWereRevokedAndFewOthers) {
+  constexpr uint32_t kRevoked = 50;
+  LoneSet router;
+  std::set<uint32_t> revoked;
+  for (uint32_t id = 1; id <= 1200; ++id) router.set.merge(records::member_record(id, {}, 1));
+  for (uint32_t id = 1; id <= kRevoked; ++id) revoked.insert(id);
+  router.set.merge(records::key_change_record({7, {1}}, 0, revoked));
+  size_t barred = 0;
+  for (uint32_t id = 1; id <= 1200; ++id) barred += is_member(router.set, id) ? 0 : 1;
+  for (const uint32_t id : revoked) EXPECT_FALSE(is_member(router.set, id));
+  EXPECT_LE(barred, kRevoked + 6);
 }
 
 TEST(Members, TenThousandRoutersCanEachBeSentANewKey) {

@@ -3,7 +3,6 @@
 
 #include "records/admissions.hpp"
 #include "records/members.hpp"
-#include "records/values.hpp"
 #include "support/lone_set.hpp"
 #include "unit/admin/town.hpp"
 
@@ -24,26 +23,16 @@ TEST(OrdersExpectedToFail, NoOldDiskRevivesABanWhoseLiftingIsForgotten) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(banned_phones(desk.set).empty()), "banned_phones");
 }
 
-// The router leaves that ban out of the records that it shows.
-TEST(OrdersExpectedToFail, NoBanIsSignedUnderTheNameOfAnotherPhones) {
-  LoneSet desk;
-  records::ban(desk.set, visitor(1), "");
-  records::Record draft = desk.all().at(0);
-  ++draft.version;
-  draft.value = records::to_value(records::Ban{visitor(2)});
-  if (was_asked_for(draft, records::BanRequest{visitor(2)}, {}, {})) desk.set.merge(draft);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(banned_phones(desk.set).contains(visitor(1))), "banned_phones");
-}
-
-// Only a signature on each admission would show that the member did not give it.
-TEST(OrdersExpectedToFail, WhatAThiefAdmittedUnderAMembersIdEndsWithItsRevocation) {
+// Only that member knows what it gave. Revoking it too ends all that bears its name.
+TEST(OrdersExpectedToFail, WhatAThiefAdmittedUnderTheIdOfAMemberThatStaysAwayEnds) {
   LoneSet desk;
   LoneSet thief(RouterId::first_of(6).value);
   admit(thief.set, visitor(1), records::kLongestAdmission);
   desk.hear(thief);
   desk.set.merge(records::member_record(6, {}, 1));
   desk.set.merge(records::member_record(5, {.revoked = true}, 2));
-  desk.set.merge(records::key_change_record({.version = 2}, 1, {5}));
+  desk.set.merge(records::key_change_record({2, desk.context.settings.keys.at(0)}, 1, {5}));
+  desk.run(1h);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(admitted(desk)), "admitted");
 }
 

@@ -60,33 +60,13 @@ TEST_F(KeyRingTest, TheOldKeyIsOutgoingForTheOverlapAndThenOnlyTheSentOneIsUsed)
   EXPECT_EQ(ring->settings().outgoing_keys, 0U);
 }
 
-TEST_F(KeyRingTest, MembersAreHeededAgainWhileNoMoreCopiesComeEvenThroughARestart) {
+TEST_F(KeyRingTest, TheOldKeyGoesThoughTheOtherCopiesNeverCome) {
   send({1, kSent}, kOperator, 3);
-  EXPECT_FALSE(ring->settings().heeds_outgoing_keys);
   run(KeyRing::kOverlap);
-  EXPECT_TRUE(ring->settings().heeds_outgoing_keys);
-  disk.finish();
-  ring = std::make_unique<KeyRing>(disk, folder_, copies_, configured);
-  ring->start(kRouter);
-  run(0s);
-  EXPECT_TRUE(ring->settings().heeds_outgoing_keys);
-  run(1h);
-  EXPECT_THAT(keys(), ElementsAre(kSent, kStolen));
-  EXPECT_EQ(ring->settings().outgoing_keys, 1U);
-  router->set.merge(records::passed_on_key({1, kSent}, kRouter + 1, ring->public_key().value()).value());
-  run(0s);
-  EXPECT_FALSE(ring->settings().heeds_outgoing_keys);
-}
-
-TEST_F(KeyRingTest, TheOverlapRunsFromTheLastCopy) {
-  send({1, kSent}, kOperator, 2);
-  run(20s);
-  router->set.merge(records::passed_on_key({1, kSent}, kRouter + 1, ring->public_key().value()).value());
-  run(0s);
-  run(KeyRing::kOverlap - 1ms);
-  EXPECT_THAT(keys(), ElementsAre(kSent, kStolen));
-  run(1ms);
   EXPECT_THAT(keys(), ElementsAre(kSent));
+  send({2, kOther}, kOperator, 3);
+  boot();
+  EXPECT_THAT(keys(), ElementsAre(kOther));
 }
 
 TEST_F(KeyRingTest, LacksTheSentKeyOnlyOnceNoCopyIsStillToCome) {

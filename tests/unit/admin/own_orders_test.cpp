@@ -1,0 +1,229 @@
+// Orders that a thief gave under the id of another member.
+#include "records/admission_order.hpp"
+#include "records/members.hpp"
+#include "support/lone_set.hpp"
+#include "unit/admin/town.hpp"
+
+namespace tidemesh::test {
+namespace {
+
+using records::AdmissionOrder;
+using records::ExpiringFile;
+using records::Record;
+using records::RecordSet;
+
+constexpr uint32_t kDesk = 1;
+constexpr uint32_t kPortal = 2;
+constexpr uint32_t kStolen = 9;
+
+int64_t minutes_left(const RecordSet& set, uint64_t number) {
+  const Time now = set.context().now;
+  return std::chrono::round<std::chrono::minutes>(std::max(admitted_until(set, visitor(number)), now) - now)
+      .count();
+}
+
+void revoke(RecordSet& set, const Key& key, uint32_t version = 2) {
+  for (uint32_t member = 1; member < kStolen; ++member) set.merge(records::member_record(member, {}, 1));
+  set.merge(records::member_record(kStolen, {.revoked = true}, version));
+  set.merge(records::key_change_record({version, key}, 0, {kStolen}));
+}
+
+std::unique_ptr<LoneSet> router(uint32_t id) {
+  return std::make_unique<LoneSet>(RouterId::first_of(id).value);
+}
+
+struct UnderAMembersId : testing::Test {
+  UnderAMembersId() {
+    desk->set.consult_wall_clock(24h, true);
+    desk->set.hear_clock(1s);
+    for (LoneSet* each : {portal.get(), thief.get()}) each->set.hear_clock(1s, desk->set.stamp());
+  }
+  void meet() {
+    for (int round = 0; round < 3; ++round) {
+      portal->hear(*desk);
+      portal->run(0s);
+      desk->hear(*portal);
+      if (const auto write = file->next_write()) carry_out(*write, disk);
+    }
+    EXPECT_EQ(desk->set.sum(), portal->set.sum());
+  }
+  void forge(uint64_t number, Seconds length) {
+    thief->hear(*desk);
+    admit(thief->set, visitor(number), length);
+    desk->hear(*thief);
+  }
+  void send_key(uint8_t version = 2) {
+    for (LoneSet* each : {desk.get(), portal.get()}) {
+      each->context.settings.keys = {Key{version}};
+      revoke(each->set, Key{version}, version);
+    }
+    meet();
+  }
+  void restart_portal(const Buffer& from) {
+    file.reset();
+    const auto before = std::exchange(portal, router(kPortal));
+    portal->context.settings.keys = before->context.settings.keys;
+    load_notices_file(portal->set, notices_file(before->set));
+    file = std::make_unique<ExpiringFile>(portal->set, from);
+  }
+
+  std::unique_ptr<LoneSet> desk = router(kDesk);
+  std::unique_ptr<LoneSet> portal = router(kPortal);
+  std::unique_ptr<LoneSet> thief = router(kPortal);
+  std::unique_ptr<ExpiringFile> file = std::make_unique<ExpiringFile>(portal->set, Buffer());
+  Buffer disk;
+};
+
+TEST_F(UnderAMembersId, WhatAThiefAdmittedOrEndedIsUndoneByItsRevocation) {
+  for (const int number : {2, 3, 4}) admit(portal->set, visitor(number), 2h);
+  admit(desk->set, visitor(5), 3h);
+  meet();
+  for (const int number : {1, 2}) forge(number, records::kLongestAdmission);
+  for (const int number : {3, 5}) forge(number, 0s);
+  meet();
+  ASSERT_EQ(minutes_left(portal->set, 3), 0);
+  restart_portal(disk);
+  send_key();
+  const auto expect_undone = [&] {
+    for (const auto& [number, minutes] : {std::pair(1, 0), {2, 120}, {3, 120}, {4, 120}, {5, 180}})
+      EXPECT_EQ(minutes_left(desk->set, number), minutes) << number;
+  };
+  expect_undone();
+  desk->hear(*thief);
+  expect_undone();
+}
+
+TEST_F(UnderAMembersId, NoStampOrEndSavesAThiefsOrder) {
+  admit(portal->set, visitor(1), 2h);
+  meet();
+  for (const int number : {1, 2}) {
+    AdmissionOrder forged({.name = records::admission_of(visitor(number)), .version = UINT32_MAX});
+    forged.giver = kPortal;
+    forged.until = UINT32_MAX;
+    EXPECT_TRUE(desk->set.hear(forged.put_together()));
+  }
+  meet();
+  send_key();
+  EXPECT_EQ(minutes_left(desk->set, 1), 120);
+  EXPECT_EQ(minutes_left(desk->set, 2), 0);
+  desk->run(1h);
+  EXPECT_EQ(desk->set.expiring(), 1U);
+}
+
+TEST_F(UnderAMembersId, OneThatComesToLightLongAfterIsUndoneToo) {
+  admit(thief->set, visitor(1), records::kLongestAdmission);
+  send_key();
+  for (int turn = 0; turn < 2; ++turn) {
+    for (LoneSet* each : {desk.get(), portal.get()}) each->run(48h);
+    desk->hear(*thief);
+    ASSERT_GT(minutes_left(desk->set, 1), 0);
+    meet();
+    EXPECT_EQ(minutes_left(desk->set, 1), 0);
+  }
+}
+
+TEST_F(UnderAMembersId, AThiefsOrderDoesNotPassForTheMembersByOutlastingItsMemory) {
+  admit(desk->set, visitor(2), 900h);
+  thief->set.hear_clock(1s, {desk->set.stamp().time + 1s, records::Stamp::kTrue});
+  admit(thief->set, visitor(1), 20h);
+  admit(thief->set, visitor(2), 0s);
+  portal->hear(*thief);
+  meet();
+  ASSERT_EQ(minutes_left(desk->set, 2), 0);
+  for (LoneSet* each : {desk.get(), portal.get()})
+    each->set.hear_clock(100h, {each->set.stamp().time + 100h, records::Stamp::kTrue});
+  meet();
+  ASSERT_GT(minutes_left(desk->set, 1), 0);
+  send_key();
+  EXPECT_EQ(minutes_left(desk->set, 1), 0);
+  EXPECT_GT(minutes_left(desk->set, 2), 0);
+}
+
+TEST_F(UnderAMembersId, ASecondThiefGainsNothingByTheFirstMarkAndLaterOrdersHold) {
+  admit(portal->set, visitor(1), 1h);
+  meet();
+  forge(1, 0s);
+  meet();
+  send_key();
+  admit(portal->set, visitor(1), 2h);
+  meet();
+  thief->context.settings.keys = desk->context.settings.keys;
+  for (const int number : {2, 3}) forge(number, 5h);
+  meet();
+  admit(portal->set, visitor(3), 3h);
+  meet();
+  restart_portal(disk);
+  send_key(3);
+  for (const auto& [number, minutes] : {std::pair(1, 120), {2, 0}, {3, 180}})
+    EXPECT_EQ(minutes_left(desk->set, number), minutes) << number;
+}
+
+TEST_F(UnderAMembersId, NoMarkIsShownWhileAThiefMayStillBeLinked) {
+  admit(portal->set, visitor(1), 1h);
+  portal->context.settings.outgoing_keys = 1;
+  send_key();
+  admit(portal->set, visitor(2), 1h);
+  const auto is_marked = [&](const Record& each) { return each.expires() && AdmissionOrder(each).mark != 0; };
+  EXPECT_EQ(std::ranges::count_if(portal->all(), is_marked), 0);
+  portal->context.settings.outgoing_keys = 0;
+  meet();
+  EXPECT_EQ(std::ranges::count_if(desk->all(), is_marked), 2);
+}
+
+TEST_F(UnderAMembersId, TheMembersOwnOutlastADiskThatIsLateOrIsLostAfterTheRevocation) {
+  for (const bool found_first : {true, false}) {
+    const int number = found_first ? 1 : 2;
+    admit(portal->set, visitor(number), 2h);
+    meet();
+    const Buffer late = disk;
+    restart_portal({});
+    meet();
+    if (found_first) file->on_found(late);
+    send_key(1 + number);
+    if (!found_first) file->on_found(late);
+    meet();
+    EXPECT_EQ(minutes_left(desk->set, number), 120) << found_first;
+  }
+  restart_portal({});
+  meet();
+  for (const int number : {1, 2}) EXPECT_EQ(minutes_left(desk->set, number), 120) << number;
+}
+
+TEST(OwnOrders, NoPhoneLosesItsAdmissionWhileManyAreGivenAgain) {
+  constexpr uint32_t kVisitors = 20'000;
+  AdminNet net = town(4, 2);
+  for (uint32_t i = 0; i < kVisitors; ++i) admit(net[i % 2].admin.records, visitor(i), 24h);
+  LoneSet thief(RouterId::first_of(hardware_of(0)).value);
+  admit(thief.set, visitor(kVisitors), 24h);
+  net[3].admin.records.hear(thief.all().at(0));
+  ASSERT_TRUE(net.run_until([&] { return records_agree(net); }, 1min));
+  revoke(net[2].admin.records, default_settings().keys.at(0));
+  const RecordSet& far = net.peek(3).admin.records;
+  for (int second = 0; second < 60; ++second) {
+    net.run(1s);
+    for (uint32_t i = 0; i < kVisitors; i += 97) ASSERT_GT(minutes_left(far, i), 0) << i;
+  }
+  EXPECT_TRUE(records_agree(net));
+  EXPECT_EQ(minutes_left(far, kVisitors), 0);
+}
+
+TEST(OverruledOrders, AThiefThatFillsTheirRoomEndsNoAdmissionForGood) {
+  const auto desk = router(kDesk);
+  const auto thief = router(kStolen);
+  admit(desk->set, visitor(1), 2h);
+  thief->hear(*desk);
+  admit(thief->set, visitor(1), 0s);
+  Record filler = thief->set.find(records::admission_of(visitor(1))).value();
+  filler.value.resize(records::kLongestValue);
+  for (filler.name = {records::Kind::overruled, 1}; desk->set.refusals() == 0; ++filler.name.subject)
+    desk->set.hear(filler);
+  for (filler.value.resize(AdmissionOrder(filler).put_together().value.size()); desk->set.refusals() < 100;
+       ++filler.name.subject)
+    desk->set.hear(filler);
+  desk->hear(*thief);
+  desk->set.merge(records::member_record(kStolen, {.revoked = true}, 2));
+  EXPECT_EQ(minutes_left(desk->set, 1), 120);
+}
+
+}  // namespace
+}  // namespace tidemesh::test
