@@ -105,6 +105,8 @@ void PrefixRoutes::restore(const Preserved& preserved) {
     const Distance distance = preserved.defaults.at(v4 ? 1 : 0);
     if (distance.retraction()) continue;
     table_[find_or_add({.v4 = v4}).value()].sources.push_back({kUplinks, distance, kDefaultSourceLifetime});
+    // A neighbour's trail may rest on it through any number of restarts.
+    context_.host.forwarding().preserve_default(v4, distance);
     last_ways_.at(v4 ? 1 : 0) = preserved.default_ways.at(v4 ? 1 : 0);
   }
 }
@@ -403,6 +405,7 @@ void PrefixRoutes::end_trail(Index index) {
   settle(index);
 }
 
+// Its way is not preserved again, or restarts could keep a trail for ever.
 void PrefixRoutes::inherit_trail(bool v4) {
   const LinkNumber link = last_ways_.at(v4 ? 1 : 0);
   const auto hop = restarts_.inherited(link);
@@ -414,7 +417,6 @@ void PrefixRoutes::inherit_trail(bool v4) {
   destination.next_hop = neighbour_at(link);
   trail_ends_.at(v4 ? 1 : 0) = context_.started + kTrailLifetime;
   context_.host.forwarding().route_prefix(destination.prefix, hop);
-  preserve_way(destination);
 }
 
 void PrefixRoutes::preserve_way(const Destination& destination) {

@@ -22,6 +22,9 @@ struct Preserved {
   struct Source {
     RouterId id;
     babel::Distance distance;  // a retraction marks a gap
+    // If no daemon has advertised it since one started: that second of the steady clock. 0.5.1 has padding
+    // here.
+    uint32_t idle_since = 0;
   };
 
   // What a link was found to carry.

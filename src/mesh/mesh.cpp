@@ -336,9 +336,9 @@ void Mesh::restore(const Preserved& preserved) {
   for (const auto& [number, link] : preserved.links)
     parts_->context.host.forwarding().number_link(number, link.at);
   for (size_t old = 0; old < preserved.routers.size(); ++old) {
-    const auto& [id, distance] = preserved.routers[old];
-    if (const auto anchor = distance.retraction() ? std::nullopt : intern(id))
-      parts_->routes.restore(*anchor, distance, old < preserved.ways.size() ? preserved.ways[old] : 0);
+    const Preserved::Source& source = preserved.routers[old];
+    if (const auto anchor = source.distance.retraction() ? std::nullopt : intern(source.id))
+      parts_->routes.restore(*anchor, source, old < preserved.ways.size() ? preserved.ways[old] : 0);
   }
 }
 

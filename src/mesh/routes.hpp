@@ -39,7 +39,7 @@ class Routes {
   void set_toll(NeighbourId neighbour, uint16_t toll);
   void on_draining(NeighbourId neighbour);
   // Takes the feasibility distance that the last daemon had, since neighbours may still rely on it.
-  void restore(Anchor anchor, Distance distance, LinkNumber way);
+  void restore(Anchor anchor, const Preserved::Source& source, LinkNumber way);
   // Gives the anchors that have no route, and now have the last daemon's as a trail.
   std::vector<Anchor> on_restarted();
   // A neighbour that is restarting offers no route but to itself. Any other soon offers one to this router.

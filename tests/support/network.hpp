@@ -90,6 +90,8 @@ class RecordingHost : public Host, public Forwarding {
     prefixes[prefix] = via;
   }
   void forget_prefix(const Prefix& prefix) override { prefixes.erase(prefix); }
+  void preserve(Anchor anchor, const Preserved::Source& source) override { sources[anchor] = source; }
+  void preserve_default(bool v4, babel::Distance distance) override { defaults.at(v4 ? 1 : 0) = distance; }
   std::optional<Time> last_heard(Ipv4) override { return phone_heard; }
   void pace(const NextHop& to, uint32_t ns_per_byte) override {
     outlets[router_at(to.address)].ns_per_byte = ns_per_byte;
@@ -112,6 +114,8 @@ class RecordingHost : public Host, public Forwarding {
   std::map<LinkNumber, std::optional<NextHop>> links;
   std::map<Prefix, std::optional<NextHop>> prefixes;
   std::map<size_t, bpf::Outlet> outlets;
+  std::map<Anchor, Preserved::Source> sources;
+  std::array<babel::Distance, 2> defaults;
 
  private:
 };

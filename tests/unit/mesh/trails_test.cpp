@@ -78,6 +78,26 @@ TEST(Restarts, ARouteThatIsBackInheritsNoTrail) {
   EXPECT_EQ(net[1].mesh.on_restarted(), std::vector{net[1].mesh.find(absent).value()});
 }
 
+TEST(Restarts, ADistanceIsPassedFromDaemonToDaemonForTenMinutes) {
+  MeshNetwork net(1);
+  const RouterId lost{uint64_t{7} << 40};
+  const babel::Distance distance{5, 64};
+  Preserved last{.routers = {{lost, distance}}, .defaults = {distance, distance}};
+  for (int minutes = 0; minutes <= 10; ++minutes) {
+    ASSERT_EQ(last.routers.size(), 1U) << minutes;
+    net.start(0, default_settings(), {}, {}, net.context(0).id.after_restarts(1));
+    net[0].speaker.restore(last);
+    net[0].mesh.restore(last);
+    last = {.defaults = net.host(0).defaults};
+    for (const auto& [anchor, source] : net.host(0).sources) {
+      if (source.id == lost && source.distance == distance) last.routers.push_back(source);
+    }
+    EXPECT_TRUE(last.defaults == (std::array{distance, distance}));
+    net.run(1min);
+  }
+  EXPECT_TRUE(last.routers.empty());
+}
+
 TEST(Trails, TheDefaultRoutesLastsWhileABorderTakesMinutesToCatchUp) {
   MeshNetwork net(3);
   net.line();
