@@ -117,6 +117,36 @@ TEST_F(Skipped, ANextHopWithTheSameLocationsNeedNotSendThem) {
   EXPECT_LT(net.counted("records_pulled") - pulled, 10U);
 }
 
+TEST_F(Skipped, ALocationKeptOffATrailWaitsForTheLastOfTwoNextHopsInOneTurn) {
+  const Anchor origin = net.peek(0).mesh.find(net.context(3).id).value();
+  const auto next_hop = [&] { return net.peek(0).mesh.next_hop(origin); };
+  const NeighbourId first = next_hop().value();
+  net.cut(0, 1);
+  net.cut(0, 2);
+  ASSERT_TRUE(net.run_until([&] { return !next_hop(); }, 2s));
+  net.roam(kPhones, 3);
+  table::Move move = net.peek(3).table.moves_after(kSelf, kPhones).at(0);
+  move.anchor = origin;
+  net[0].table.append(move);
+  ASSERT_FALSE(net.host(0).hosts.contains(move.address));
+
+  net[0].in_one_turn = true;
+  net.run(500ms);
+  net.mend(0, 1);
+  ASSERT_TRUE(net.run_until([&] { return next_hop() == first; }, 3s));
+  ASSERT_TRUE(net.peek(0).routes.up_to_date(first, origin));
+  net.mend(0, 2);
+  net.run(3s);
+  lose_the_route_at_once();
+  ASSERT_TRUE(net.run_until([&] { return next_hop().value_or(first) != first; }, 1s));
+  ASSERT_FALSE(vouched());
+  net[0].routes.poll();
+  EXPECT_FALSE(net.host(0).hosts.contains(move.address));
+
+  net[0].in_one_turn = false;
+  EXPECT_TRUE(net.run_until([&] { return net.next(0, move.address) == 2U; }, 1s));
+}
+
 TEST_F(Skipped, ARouterThatStopsIsLeftWithNoGap) {
   EXPECT_FALSE(vouched());
   net[1].mesh.drain();

@@ -31,10 +31,12 @@ class TableNode final : babel::Speaker::Listener, mesh::Mesh::Listener, table::T
     Time due = std::min(table.poll(), upkeep ? upkeep->poll() : kNever);
     context_.timers.run(context_.now);
     due = std::min(due, mesh.poll());
-    routes.poll();
+    if (!in_one_turn) routes.poll();
     due = std::min({due, disputes.poll(), catch_up.poll()});
     return std::min({due, speaker.flush(), context_.timers.next()});
   }
+
+  bool in_one_turn = false;  // host routes see all that comes as if it had queued up in a pause
 
   // What a whole router does beside flooding.
   struct Upkeep {

@@ -1,0 +1,19 @@
+# A location was released to a next hop that lacked it
+
+**Found by** the audit: one phone's packets looped for up to 0.7 s between two starved daemons, after a link had failed.
+
+**How it was traced.** Reading the argument against loops found nothing. So a throwaway generator drew grids of 6 to 16 routers, with half of them pausing again and again for up to 6 s, some slowed, links failing, and
+phones roaming every 0.7 to 6 s. The simulator's tables looped in 7 runs of 1,500, for 43 ms to 1 s, each between two routers. The three that were read had one history:
+
+1. A router has lost its route to the phone's new router, and takes the location from some neighbour. It drops the address, since its trail may lack that.
+2. A route comes back, through a neighbour that vouches for the location. The address is to be released at the end of the turn, so it is held under the number 0.
+3. In the same turn the route moves to a neighbour that lacks the location, and still sends the phone's packets here. The address is held again, under its true number.
+4. The turn ends. Every neighbour vouches for 0, so the first hold releases the address.
+
+A daemon that has been paused reads many messages in one turn, which is why it took a starved one. The loop lasted until the neighbour got the location.
+
+**Fix.** Such a location is held under its true number. No table looped in those seven runs, nor in 4,000 more.
+
+**Wrong guess.** The first suspect was a daemon that is stopped between two writes to the kernel's tables, which the simulator cannot show. For these runs it was patched to look for a loop after every write. That found no other loop.
+
+**Test.** `Skipped.ALocationKeptOffATrailWaitsForTheLastOfTwoNextHopsInOneTurn`.
