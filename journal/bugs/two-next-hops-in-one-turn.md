@@ -17,3 +17,9 @@ A daemon that has been paused reads many messages in one turn, which is why it t
 **Wrong guess.** The first suspect was a daemon that is stopped between two writes to the kernel's tables, which the simulator cannot show. For these runs it was patched to look for a loop after every write. That found no other loop.
 
 **Test.** `Skipped.ALocationKeptOffATrailWaitsForTheLastOfTwoNextHopsInOneTurn`.
+
+## The loops of 50 to 60 ms with no fault
+
+`rush` on real daemons once reported one, and its record is gone. The simulator reports the same in `generate crowd --routers 100 --wired --seed 2`, for 55 ms, while no table loops.
+Two probes crossed a link on their way to the phone's old router. The handover turned them there, and the way from there to the new router took that link again, in the same direction.
+Each crossed it twice, once for each location. The lab counts that as a loop, and on real daemons a replayed packet too. The check was left as strict as it is.
