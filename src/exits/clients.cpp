@@ -7,7 +7,8 @@ namespace {
 
 // The location that lists this border may be on its way, and so may the answer to the last reminder.
 constexpr Duration kFirstPause = 250ms;
-constexpr Duration kLongestPause = 30s;
+// A list that has no room must hear of this border again within 35 s, and reminders can be lost.
+constexpr Duration kLongestPause = 10s;
 constexpr Duration kReviewEvery = 5s;
 
 }  // namespace

@@ -111,15 +111,19 @@ void Waits::review() {
 // since then, and any border that nobody here has heard of has been out of reach for as long.
 bool Waits::is_hopeless(const Hint& hint) const {
   if (!hint.refused || !hint.waited) return false;
-  // An exit that works would say that it has lost the flow.
-  if (hint.ends && hint.confirmed && hint.exit && outlook_.keeps_flows(*hint.exit, hint.flow.v4()))
-    return false;
   const Time refused_at = context_.now - *hint.refused;
   const Duration waited = *hint.waited - *hint.refused;
   const bool unclaimed = hint.ends && !hint.exit && waited >= kTimeToClaim &&
                          lists_.arrival_of(hint.owner) <= refused_at - kPatience &&
                          outlook_.whole_since(hint.flow.v4()) <= refused_at - kTimeToClaim;
   return refused_at >= informed_at_ && (waited >= kPatience || unclaimed);
+}
+
+// The kernel refuses a segment whose exit its plan does not name, though that may work.
+bool Waits::is_only_unlisted(const Hint& hint) const {
+  const bool v4 = hint.flow.v4();
+  return hint.confirmed && outlook_.keeps_flows(hint.exit.value(), v4) &&
+         std::ranges::count(lists_.plan_of(hint.owner)->at(v4 ? 1 : 0).borders, hint.exit) == 0;
 }
 
 bool Waits::judge(Hint hint, Duration since_review) {
@@ -135,8 +139,8 @@ bool Waits::judge(Hint hint, Duration since_review) {
       hint.refused = hint.waited = hint.waited.value_or(0s);
     } else if (!outlook_.borders().serves(*hint.exit, hint.flow.v4())) {
       hint.waited = hint.waited.value_or(0s);
-    } else if (!hint.refused && !hint.ended) {
-      hint.waited.reset();
+    } else if (!hint.ended && (!hint.refused || is_only_unlisted(hint))) {
+      hint.waited = hint.refused = std::nullopt;
     }
   }
   if (hint.refused) hint.waited = hint.waited.value_or(0s);
