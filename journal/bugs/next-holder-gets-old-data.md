@@ -43,6 +43,7 @@ Whose an answer is, is a fact about its flow. So a binding's sender now comes fi
 - **IPv6 had no room for the sender.** A wrapped packet's flow label has it. Some servers choose a machine by the label, and a flow is bare while its phone is at the border itself, so the border clears every label.
 - **One border gets bare packets.** A router that drops an answer for another holder wraps its own phone's packets from then on, by clearing one word of its plan. That costs the first answer.
 - **A socket's binding stands for all its peers,** and two holders may both use port 4500. The new sender's peers go into a Bloom filter of 32 bits, which lets the last holder's peer through about once in 1,400 times if there is one new peer, and more often with many.
+- **A bare packet's flow had no sender,** so after a merge a rival's call from the same port took it for its own, and moved (`rivals-call-from-a-piece-with-one-border`). Such a flow is now the noted phone's.
 - **Questions have no binding,** so those of any other than the noted phone get one. ICMP errors go by their quote, and later fragments by their first.
 
 | Not chosen | Why |

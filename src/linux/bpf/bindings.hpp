@@ -31,6 +31,18 @@ INLINE Binding* binding_of(Origin origin, __u64 fingerprint) {
   return binding != nullptr && !is_anothers(*binding, origin) ? binding : nullptr;
 }
 
+INLINE Holding* holding_of(__u32 owner) {
+  const __u32 index = owner - tables.pool;
+  return lookup<Holding>(&holdings, &index);
+}
+
+// A bare packet is taken for the noted phone's, so that its flow is not claimed for a rival after a merge.
+INLINE __u16 likely_sender(Origin origin) {
+  if (origin.tag != 0) return origin.tag;
+  const Holding* holding = holding_of(origin.owner);
+  return holding != nullptr ? holding->sender() : 0;
+}
+
 VERIFIED_ONCE bool note_client(__u32 owner, __u32 now) {
   if (__u32* used = lookup<__u32>(&clients, &owner)) {
     *used = now;
@@ -43,7 +55,8 @@ VERIFIED_ONCE bool note_client(__u32 owner, __u32 now) {
 
 // The budget keeps one phone from filling the table between two sweeps.
 VERIFIED_ONCE bool bind_flow(__u64 origin, __u64 fingerprint, __u32 state, __u32 number) {
-  const auto [owner, tag, role] = __builtin_bit_cast(Origin, origin);
+  const __u32 owner = __builtin_bit_cast(Origin, origin).owner;
+  const __u16 tag = likely_sender(__builtin_bit_cast(Origin, origin));
   const __u32 now = current_beat();
   const Binding::Key key{fingerprint, owner};
   const Binding binding{now, now, number, tag, static_cast<Binding::State>(state)};
@@ -84,7 +97,7 @@ VERIFIED_ONCE Passage let_flow_out(__u64 from, __u64 fingerprint, bool named, __
     return unknown_flow();
   use(*binding, origin.owner);
   if (role != Role::opening) binding->state = Binding::open;
-  if (binding->sender == 0) binding->sender = origin.tag;
+  if (binding->sender == 0) binding->sender = likely_sender(origin);
   binding->finished |= finished_by(role, kPhoneFinished);
   return Passage::leaves;
 }

@@ -12,11 +12,6 @@ constexpr __u32 kAsSender = 1 << 15;
 
 INLINE bool border_is_attended() { return current_second() <= tables.holders_reviewed + 1; }
 
-INLINE Holding* holding_of(__u32 owner) {
-  const __u32 index = owner - tables.pool;
-  return lookup<Holding>(&holdings, &index);
-}
-
 // For a datagram that leaves. Questions are otherwise not recorded.
 VERIFIED_ONCE int note_peer(__u64 from, __u64 fingerprint, __u32 bits) {
   const auto origin = __builtin_bit_cast(Origin, from);

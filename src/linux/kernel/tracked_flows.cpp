@@ -177,6 +177,11 @@ void forget_connections(const Pool& pool, const Bindings& bindings, const Unwant
     const uint32_t peer = bpf::peer_bits(address_in_maps(flow->peer), static_cast<uint16_t>(flow->ports));
     return !binding || sender_to(*binding, bindings.fingerprint_of(*flow), peer) != heir->second;
   };
+  const auto is_a_former_holders = [&](const TrackedFlow& flow) {
+    const auto heir = unwanted.phones.find(flow.owner);
+    return heir != unwanted.phones.end() &&
+           bindings.find(flow).value_or(bpf::Binding{}).sender != heir->second;
+  };
   std::map<Ipv4, size_t> counts;  // the pool bounds it
   Netlink deleter(0, NETLINK_NETFILTER);
   const auto on_entry = [&](const nfgenmsg& header, const Attributes& entry) {
@@ -190,9 +195,9 @@ void forget_connections(const Pool& pool, const Bindings& bindings, const Unwant
         (translated || !is_unwanted(entry.nested(CTA_TUPLE_REPLY))))
       return;
     change_entry(deleter, request_about(kDeleteTracked, header, entry));
-    // A socket's binding may have other entries, and is left to the sweep.
+    // A socket's binding may have other entries, and is left to the sweep, unless it names a former holder.
     const std::optional<TrackedFlow> flow = flow_of(pool, entry.nested(CTA_TUPLE_ORIG));
-    if (flow && flow->protocol == IPPROTO_TCP) bindings.forget(*flow);
+    if (flow && (flow->protocol == IPPROTO_TCP || is_a_former_holders(*flow))) bindings.forget(*flow);
   };
   Netlink(0, NETLINK_NETFILTER).dump<nfgenmsg>(kGetTracked, on_entry);
 }
