@@ -10,6 +10,7 @@ struct BorderPolicy {
   std::vector<std::string> inbound_from;
   std::vector<Prefix> open_prefixes;
   std::vector<uint16_t> open_ports;
+  std::array<uint32_t, 2> kbps{};  // as UplinkRates
 };
 
 // The chains of a border's table, in nft's language.

@@ -33,6 +33,7 @@ Uplink::Uplink(EventLoop& loop, std::string name, Kernel& kernel, const std::str
           loop, kernel.pool, [this](const UplinkProbe::Echo& echo) { on_answer(echo); },
           std::bind_front(&Uplink::on_knock_answer, this)),
       tracking_(loop, kernel, path),
+      queue_(loop, kernel.programs),
       worker_(loop) {
   for (const Prefix& source : check_sources(kernel.pool)) families_.push_back({source});
   for (Family& family : families_) {
@@ -45,6 +46,7 @@ void Uplink::configure(const Settings& settings, BorderPolicy policy, UplinkChec
   settings_ = settings;
   tracking_.configure(settings);
   policy_ = std::move(policy);
+  queue_.want(policy_.kbps);
   list_peers();
   check_ = std::move(check);
   for (Family& family : families_) {
@@ -135,6 +137,7 @@ void Uplink::update_firewall() { firewall_.want(firewall_chains(settings_, name_
 
 Time Uplink::poll(Time now) {
   Time due = firewall_.poll(now);
+  queue_.poll(now);
   for (Family& family : families_) {
     if (now >= family.due) {
       run_round(family);

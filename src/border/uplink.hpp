@@ -5,6 +5,7 @@
 #include "border/firewall_rules.hpp"
 #include "border/tracking.hpp"
 #include "border/uplink_probe.hpp"
+#include "border/uplink_queue.hpp"
 #include "border/uplink_route.hpp"
 #include "border/uplink_verdict.hpp"
 #include "core/upstreams.hpp"
@@ -92,6 +93,7 @@ class Uplink {
   Firewall firewall_;
   UplinkProbe probe_;
   Tracking tracking_;
+  UplinkQueue queue_;
   Settings settings_;
   BorderPolicy policy_;
   UplinkCheck check_;

@@ -44,6 +44,7 @@ constexpr auto kKeys = std::to_array<std::string_view>({"name",
                                                         "hostapd_files",
                                                         "uplink",
                                                         "uplink_preference",
+                                                        "uplink_kbps",
                                                         "uplink_check",
                                                         "uplink_interval_ms",
                                                         "state_dir",
@@ -321,6 +322,12 @@ std::vector<Prefix> read_open_prefixes(const Value& value) {
 os::BorderPolicy read_border_policy(const ConfigFile& file) {
   os::BorderPolicy policy;
   if (const auto value = file.find("nat")) policy.nat = value->flag();
+  if (const auto value = file.find("uplink_kbps")) {
+    if (!file.find("uplink")) value->refuse("is only for a router with an uplink");
+    const std::vector<Value> rates = value->is_list() ? value->list(2) : std::vector{*value, *value};
+    if (rates.size() != 2) value->refuse("must be one rate, or [down, up]");
+    for (size_t way = 0; way < rates.size(); ++way) policy.kbps.at(way) = rates[way].number(64, 1'000'000);
+  }
   if (const auto value = file.find("inbound_from")) {
     for (const Value& item : value->list(16)) policy.inbound_from.push_back(interface_in(item));
   }

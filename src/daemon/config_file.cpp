@@ -234,7 +234,7 @@ void check_keys_of_update(const std::string& path) {
   refuse({"pool", "ipv6", "routes", "mac_algorithm"},
          "routers that differ in it stay apart, so it needs a switch");
   refuse({"key_file", "authentication", "operator_key"}, "keys change only by a reload");
-  refuse({"name", "position", "state_dir", "control_socket", "uplink_preference"},
+  refuse({"name", "position", "state_dir", "control_socket", "uplink_preference", "uplink_kbps"},
          "it is each router's own, so an update cannot set it");
 }
 

@@ -16,7 +16,7 @@ from rig.waiting import repeating
 NEAR, FAR = "198.51.100.1", "198.51.100.3"
 
 
-@pytest.mark.parametrize("narrow", ["link", "provider"])
+@pytest.mark.parametrize("narrow", ["link", "provider", "shared-provider"])
 def test_new_connections_use_a_farther_border_only_while_the_way_from_the_nearest_is_full(
         net: Network, narrow: str) -> None:
     server = add_internet(net)
@@ -28,6 +28,8 @@ def test_new_connections_use_a_farther_border_only_while_the_way_from_the_neares
     node, interface = (net.air, "ch-quay") if narrow == "link" else (server, "near")
     node.run(f"tc qdisc add dev {interface} root tbf rate {2000 if narrow == 'link' else 500}kbit "
              "burst 8k latency 100ms")
+    if narrow == "shared-provider":
+        near.settings.update(uplink_kbps=500)
     net.start(near, quay, lamp, far)
     phones = [net.phone(f"p{number}", quay) for number in range(8)]
     for phone in phones:

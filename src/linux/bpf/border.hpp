@@ -6,6 +6,7 @@
 #include "linux/bpf/guards.hpp"
 #include "linux/bpf/hops.hpp"
 #include "linux/bpf/latch.hpp"
+#include "linux/bpf/uplink_queue.hpp"
 
 // Where phones' packets meet the kernel's own routing.
 namespace tidemesh::bpf {
@@ -88,7 +89,8 @@ INLINE int leave_district(__sk_buff* frame, const Packet& packet) {
     if (exact && way.kind == Way::forwarded && way.interface != tables.uplink) return drop(wrong_way_out);
   }
   __sync_fetch_and_add(&tables.bytes_out, frame->len - ETH_HLEN);
-  return come_in_latched(frame);
+  const bool waits = way.interface == tables.uplink && has_uplink_queue(frame, UplinkQueue::up);
+  return waits ? wait_for_uplink() : come_in_latched(frame);
 }
 
 // Whether a phone's packet for one of this router's addresses is for a border's resolver or portal, and so
@@ -111,7 +113,7 @@ INLINE bool is_for_a_borders_host(__sk_buff* frame, const Packet& packet) {
 
 VERIFIED_ONCE int time_handshake(__u32 server, __u32 fingerprint, bool answer) {
   const auto now = helper<BPF_FUNC_ktime_get_ns, __u64>();
-  answer ? tables.provider.on_syn_ack(now, server, fingerprint)
+  answer ? tables.provider.on_syn_ack(now + wait_for_downloads(now), server, fingerprint)
          : tables.provider.on_syn(now, server, fingerprint);
   return 0;
 }

@@ -32,7 +32,10 @@ INLINE Outcome pass_on(__sk_buff* frame, Packet& packet) {
     return {turn_check_round(frame, to == kCheckSource)};
   if (is_border() && to != kOutside) count_answer(frame, packet);
   packet.hide_from_verifier(frame);
-  if (is_border() && frame->ingress_ifindex == tables.uplink) follow_sender(frame, packet, to);
+  if (is_border() && frame->ingress_ifindex == tables.uplink) {
+    follow_sender(frame, packet, to);
+    if (to != kOutside && has_uplink_queue(frame, UplinkQueue::down)) return {wait_for_uplink()};
+  }
   packet.hide_from_verifier(frame);
   if (packet.protocol == Receipt::kProtocol && index_of(packet, packet.source) == kGateway) {
     if (!came_from_district(frame)) return {drop(from_outside)};

@@ -35,6 +35,8 @@ extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
   const bool ethernet = is_ethernet(frame);
   const __u32 offset = ethernet ? ETH_HLEN : offset_in_tunnel(frame);
   if (is_of_a_vlan(frame) || !packet.read(frame, offset)) return kPass;
+  if (is_border() && frame->ifindex == tables.queue.exit)
+    return direction_of(packet) == UplinkQueue::up ? come_in_latched(frame) : go_out_by_hub();
   const bool on_link = stays_on_link(packet);
   if (const __u8* place = place_of(frame, ethernet, ETH_ALEN))
     tables.watches[*place].on_heard(helper<BPF_FUNC_ktime_get_ns, __u64>(), on_link ? 0 : frame->len);
@@ -79,11 +81,16 @@ extern "C" SECTION("tc") int mesh_port_in(__sk_buff* frame) {
   return bridge != 0 ? helper<BPF_FUNC_redirect>(bridge, __u64{BPF_F_INGRESS}) : kPass;
 }
 
+// Beside an outlet's place, as in Offer.
+constexpr __u32 kMarkable = 2 * kHops;
+constexpr __u32 kDownstream = 2 * kMarkable;
+
 // Gives a Fate.
-VERIFIED_ONCE __u32 admit_at_outlet(__u64 now, __u32 bytes, __u32 place_and_markable, __u32 phone,
-                                    __u32 ports) {
-  const __u32 place = place_and_markable % kHops;
-  const Offer offer{bytes, place, phone, ports, place_and_markable >= kHops};
+VERIFIED_ONCE __u32 admit_at_outlet(__u64 now, __u32 bytes, __u32 place_and_flags, __u32 phone, __u32 ports) {
+  const __u32 place = place_and_flags % kMarkable;
+  if (place >= kHops + UplinkQueue::directions) return 0;
+  const Offer offer{
+      bytes, place, phone, ports, (place_and_flags & kMarkable) != 0, place_and_flags >= kDownstream};
   return __builtin_bit_cast(__u32, tables.outlets[place].admit(now, offer, tables.usage));
 }
 
@@ -93,11 +100,33 @@ INLINE Fate classify(__sk_buff* frame, const Packet& packet, bool ethernet, __u3
   if (place == nullptr) return {Lane::sparse};
   const auto now = helper<BPF_FUNC_ktime_get_ns, __u64>();
   watch_sent(*place, now);
-  const auto fate = __builtin_bit_cast(
-      Fate,
-      admit_at_outlet(now, frame->len, *place + packet.ecn_capable() * kHops, phone, packet.ports(frame)));
+  const auto fate =
+      __builtin_bit_cast(Fate, admit_at_outlet(now, frame->len, *place + packet.ecn_capable() * kMarkable,
+                                               phone, packet.ports(frame)));
   frame->priority = class_of(*place, fate);
   return fate;
+}
+
+INLINE int enter_uplink_queue(__sk_buff* frame, const Packet& packet) {
+  const UplinkQueue::Direction direction = direction_of(packet);
+  const __u32 phone = index_of(packet, direction == UplinkQueue::up ? packet.source : packet.destination);
+  if (phone == kOutside) return TC_ACT_SHOT;  // the kernel's own, for this link
+  const __u32 ports = reversed(packet.ports(frame));
+  const Window* window =
+      packet.protocol == IPPROTO_TCP ? window_of({phone, packet.source.words[3], ports}) : nullptr;
+  const bool slowed = window != nullptr && window->can_fall();
+  const __u32 flags = packet.ecn_capable() * kMarkable + slowed * kDownstream;
+  const auto fate =
+      __builtin_bit_cast(Fate, admit_at_outlet(helper<BPF_FUNC_ktime_get_ns, __u64>(), frame->len,
+                                               kHops + direction + flags, phone ^ kAtUplink, ports));
+  if (fate.lane == Lane::dropped) return drop(over_pace);
+  if (fate.marked) helper<BPF_FUNC_skb_ecn_set_ce>(frame);
+  if (slowed && fate.lane == Lane::bulk) {
+    tables.backlogs.take(phone ^ kAtUplink, ports);
+    if (fate.backlogged) tables.backlogs.note(phone ^ kAtUplink, ports);
+  }
+  frame->priority = class_of(direction, fate);
+  return kPass;
 }
 
 // Whether a packet between a phone and the outside is to carry the flag of a backlog.
@@ -125,6 +154,7 @@ extern "C" SECTION("tc") int mesh_out(__sk_buff* frame) {
   const bool ethernet = is_ethernet(frame);
   const __u32 offset = ethernet ? ETH_HLEN : offset_in_tunnel(frame);
   if (is_of_a_vlan(frame) || !packet.read(frame, offset)) return kPass;
+  if (is_border() && frame->ifindex == tables.queue.entrance) return enter_uplink_queue(frame, packet);
   if (stays_on_link(packet)) return kPass;
   const __u32 sender = index_of(packet, packet.source);
   const __u32 receiver = index_of(packet, packet.destination);

@@ -34,6 +34,8 @@ inline constexpr __u64 kPause = 200'000'000 - (1 << Share::kTickShift);
 inline constexpr __u64 kHunger = 2'500'000'000;
 // In 1,024ths. A flow that needs more marks than this is not heeding them, so its packets are dropped.
 inline constexpr __u64 kMostMarks = 256;
+// Likewise, the most drops of downstream packets. More would keep the line full, if the sender ignores them.
+inline constexpr __u64 kMostDownstream = 8;
 inline constexpr __u64 kLately = 1 << 27;
 // The shaper makes up for a timer that is this late.
 inline constexpr __u64 kShaperBurst = 2'000'000;
@@ -47,6 +49,8 @@ struct Offer {
   __u32 phone;
   __u32 ports;
   bool markable;  // its sender slows down for a mark of congestion as it would for a loss (RFC 3168)
+  // It has used the narrow place even if it is dropped, and its sender will be slowed by its window.
+  bool downstream = false;
 };
 
 struct Fate {
@@ -211,7 +215,8 @@ struct Outlet {
     const __u64 longest = kLongQueue + pause / 4;
     if (small ? moment.wait() > kLongestSparseWait : turns.length(queue) * turn > longest) return {};
 
-    const __u64 chance = signal_chance(beyond(lead, pause * 3 / 8 / turn), turn);
+    const __u64 chance = lesser(signal_chance(beyond(lead, pause * 3 / 8 / turn), turn),
+                                offer.downstream ? kMostDownstream : ~0U);
     // A phone that has paused can slow down no further.
     const bool spared = share.quiet(moment.now) > (chance < 1024 ? kPause + moment.wait() : kHunger);
     const bool signal = !spared && draw(moment.now) < chance;

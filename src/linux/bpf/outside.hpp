@@ -106,7 +106,7 @@ extern "C" SECTION("tc") int uplink_in(__sk_buff* frame) {
 }
 
 VERIFIED_ONCE bool is_let_in(__u32 interface, bool passed_firewall) {
-  if (passed_firewall) return true;
+  if (passed_firewall || interface == tables.queue.exit) return true;
   if (interface == tables.uplink && (tables.latch_may_be_missed == 0 || tables.has_flowtable != 0))
     return true;
   for (const __u32 each : tables.inbound) {

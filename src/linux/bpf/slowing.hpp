@@ -3,6 +3,7 @@
 #include <linux/tcp.h>
 
 #include "linux/bpf/connections.hpp"
+#include "linux/bpf/uplink_queue.hpp"
 
 // Applies window.hpp to packets.
 namespace tidemesh::bpf {
@@ -87,8 +88,9 @@ INLINE void limit_window(__sk_buff* frame, const Packet& packet) {
   if (header.syn != 0) {
     open_window(phone, peer, ports, header.ack != 0 ? 0 : greeting_of(frame, packet, header));
   } else if (header.ack != 0 && header.rst == 0) {
+    const __u32 flag = hidden(frame, flagged || is_backlogged_at_uplink(phone, ports));
     const auto field = swapped<__u16>(
-        window_field(phone, peer, ports, swapped(header.ack_seq), flagged << 16 | swapped(header.window)));
+        window_field(phone, peer, ports, swapped(header.ack_seq), flag << 16 | swapped(header.window)));
     if (field != header.window && store(frame, packet.payload + __builtin_offsetof(tcphdr, window), field))
       helper<BPF_FUNC_l4_csum_replace>(frame, packet.payload + __builtin_offsetof(tcphdr, check),
                                        __u64{header.window}, __u64{field}, 2);

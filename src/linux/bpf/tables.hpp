@@ -132,6 +132,14 @@ struct Calls {
   } last[kKept];  // by their count
 };
 
+// See uplink_queue.hpp.
+struct UplinkQueue {
+  enum Direction : __u32 { down, up, directions };
+
+  __u32 entrance;  // interfaces, or 0
+  __u32 exit;
+};
+
 // What phones may reach of a network behind a border.
 enum class Reach : __u8 {
   internet,  // all of it, but only through the uplink
@@ -193,6 +201,7 @@ struct Tables {
   __u32 access;
   __u32 hub;
   __u32 uplink;
+  UplinkQueue queue;
   __u32 inbound[kInboundInterfaces];  // from which hosts may call phones
   // The exits of the others whose answers may come here, and then zeros: IPv6, then IPv4.
   __u32 peer_borders[2][kPeerBorders];
@@ -219,7 +228,7 @@ struct Tables {
   __u32 connections_opened;
   ProviderGauge provider;
   Hop hops[kHops];  // the first stays empty
-  Outlet outlets[kHops];
+  Outlet outlets[kHops + UplinkQueue::directions];
   Usage usage;
   Backlogs backlogs;
   Watch watches[kHops];

@@ -26,10 +26,14 @@ class Backlogs {
     tags_[hash % kSlots] = tag_of(hash);
   }
 
-  __attribute__((always_inline)) bool take(__u32 phone, __u32 ports) {
+  __attribute__((always_inline)) bool has(__u32 phone, __u32 ports) const {
     const __u32 hash = hash_of(phone, ports);
-    if (tags_[hash % kSlots] != tag_of(hash)) return false;
-    tags_[hash % kSlots] = 0;
+    return tags_[hash % kSlots] == tag_of(hash);
+  }
+
+  __attribute__((always_inline)) bool take(__u32 phone, __u32 ports) {
+    if (!has(phone, ports)) return false;
+    tags_[hash_of(phone, ports) % kSlots] = 0;
     return true;
   }
 
@@ -117,6 +121,8 @@ class Window {
     span_ = lesser(tick_of(now) - span_began_, kLongestTrip) + kClockStep;
     acknowledged_ = edge_ = round_end_ = span_start_ = sent_ = seq + 1;
   }
+
+  __attribute__((always_inline)) bool can_fall() const { return phase_ == Phase::open; }
 
   // `end` is the number after the segment's last.
   __attribute__((always_inline)) void on_data(__u32 end) {

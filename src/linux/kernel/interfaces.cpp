@@ -44,7 +44,9 @@ Interfaces::Interfaces(Roles roles, EventLoop& loop, Kernel& kernel, Listener& l
   kernel_.routes.set_uplink(Upstreams());
 }
 
-void Interfaces::remove_hub(Netlink& netlink) { netlink.attempt(remove_link(kHubName)); }
+void Interfaces::remove_hub(Netlink& netlink) {
+  for (const char* name : {kHubName, kQueueName}) netlink.attempt(remove_link(name));
+}
 
 void Interfaces::set_management(const Ipv6& address) {
   kernel_.programs.tables().management = Reader(address.bytes).u64();

@@ -20,6 +20,7 @@ struct ForwardingBars {
 
 // The device that the pool is routed to, and the neighbour that the kernel believes is behind it.
 inline constexpr const char* kHubName = "tidemesh0";
+inline constexpr const char* kQueueName = "tidemesh1";  // see border/uplink_queue.hpp
 inline constexpr Ipv6 kHubNeighbour{{0xfe, 0x80, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2}};
 
 // What the kernel had of ours. Any thread may read it, with a socket of its own.

@@ -140,6 +140,8 @@ TEST_F(ConfigTest, ABadLineIsNamedWithItsCause) {
       {"management = 'fd00::/48'", "must be a /64"},
       {"map_listen = 'management:80'", "needs the key management"},
       {"uplink_preference = 1", "with an uplink"},
+      {"uplink_kbps = 1000", "with an uplink"},
+      {"uplink_kbps = [1000]\nuplink = 'wan0'", "[down, up]"},
       {"history_days = -1", "from 0 to"},
       {"log_movements = 'no'", "true or false"}};
   for (const auto& [line, cause] : cases) {
