@@ -18,7 +18,6 @@ void run(Bytes input) {
   net.link(0, 1);
   test::MemoryShelf full(net.context(0), bundles);
   test::MemoryShelf empty(net.context(1), bundles);
-  for (uint32_t phone = 0; phone < 200; ++phone) admit(net[1].admin.records, Mac::of(phone << 20), 1h);
   net[0].admin.spreader.resume(full, bundles[0].manifest, bundles[0].manifest.size);
   net[1].admin.spreader.resume(empty, {}, 0);
   net.run_until([&] { return net.peek(1).admin.spreader.have() != 0; }, 1min);
@@ -32,6 +31,9 @@ void run(Bytes input) {
     constexpr std::array kTopics{bundle_offer, bundle_want,  bundle_piece,
                                  record_pull,  record_offer, record_choice};
     const Topic topic = kTopics.at(in.u8() % kTopics.size());
+    // Enough for two parts. They take long to make, so only an input that can use them gets them.
+    for (uint32_t phone = net[1].admin.records.expiring(); topic == record_pull && phone < 100; ++phone)
+      admit(net[1].admin.records, Mac::of(uint64_t{phone} << 32), 1h);
     if (!dispatch(net[1].admin.spreader, sender, topic, in))
       dispatch(net[1].admin.replicator, sender, topic, in);
     net.run(20ms);
