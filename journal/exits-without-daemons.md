@@ -31,14 +31,23 @@ All with `explore --exits --most-routers 16`. 0.5.1 fails about one seed in 400.
 | First | 15 of 1,500 | A probe did not take the tour's path, so a border whose routes were stale seemed live. Untranslated flows stayed at a doubted provider. A phone came to a router that had not yet heard of a merge. |
 | Second | 11 of 2,000 | A doubted border was toured as an extra. A mark named a border that had just died. |
 | 614b0ee7 | 11 of 3,000 | A tour's legs to and from a border with no daemon were not those that probes had tried. A half-open connection at one border outbid the open one, as an acknowledgement drifted into its window. |
-| bbf01f67 | 15 of 1,200 | The test is harder here: districts that begin in pieces have NAT, and the lab's phones answer prods, which they had taken for answers. The causes are below, and open. |
+| bbf01f67 | 15 of 1,200 | The test is harder here: districts that begin in pieces have NAT, and the lab's phones answer prods, which they had taken for answers. The causes are below. |
+| 552fe15d | 8 of 4,000 | One call in five now sends only keep-alives. Five failures were of connections. |
+| With the check's mends | 8 of 4,000 | Five were of connections, and one of those is [a limit](limits-of-exits.md#after-a-blackout). |
 
-- **A call moves in a brief false loss** (5 seeds): a link turns slow, restarts overlap, or a daemon crashes and starts. It goes back. Letting confirmed hints keep to a silent exit for 4 s mended two of five shrunk cases,
-  since a young flow has no receipt yet and a restarted router has lost sight of the border. It would also have put off recovery from a death from 1.1 s to about 4.5 s, so it is not in.
-- **A connection by a border that this side has never heard of is reset early** (3 traced of 5). The phone's first router there treats it as a stranger, but its location does not say so to the next.
-- **A call does not go back** after its router restarts in a split (2). Not traced.
-- **A tour crosses a thin link that the phone's own upload fills** (1), and new flows wait for 2.7 s.
-- One outage in IPv6, seed 920478, is not traced. Seed 900074 is the check's fault or the router's: a download was ended 10 s after an idle visit.
+| What happened | Cause | Rule |
+|---|---|---|
+| A call moved among overlapping restarts | Every router in reach had restarted, so the phone's location was lost, and its list with it. The new daemon also took over before it had heard of every border. | It asks the last daemon's programs for each plan, and takes its disk's borders to be only just lost. |
+| A call stayed away after its router restarted | A plan's revision was a hash of the run's number plus the arrival's. The next run's first arrival had the last one's second revision, so a stale hint passed. | They are hashed apart. |
+| A call stayed away after a border started afresh | Flows of unknown age counted as an hour old, and so outbid their true exit. | The first sweep comes before the new programs take over. With no programs to ask, a flow counts as 35 s old. |
+| A call with rare keep-alives never went back | A border's bid fell once it had been idle for 35 s, though the outage was shorter. | A bid has the idle time too. A younger one wins only if it was itself in use for 35 s. With no such rule at all, a program that had reconnected from the same port would have been broken again. |
+| A call moved as a link turned slow | A jump of 268 ms is silence, and the route was gone for 0.9 s. | A flow with a hint waits 4 s for an exit that has stopped without a word. A dead border then costs it about 4.5 s in place of 1.1. The first plan was to call any jump of 100 ms a cut, which a second reader refused. It is now 1 s. |
+| A connection by a border that nobody had heard of was reset after 10 s | Only the phone's first router knew it for a stranger. | No router guesses: the phone must have stayed for 34 s. Backdating that for every phone with no location reset one that had only walked into a piece of its own. |
+| A wait began again at a roam | A keep-alive is numbered one too low, so the answer to the next prod looked like progress. | One byte is no progress. |
+| Flows by six borders were reset or moved | The list had four places, and one more that did not follow the phone. | It has five, and a name for "every border". Each border knows the next by id, so a tour of all needs no longer header. Copying that phone's flows, or a longer header, would only have moved the bound. |
+
+Asking an unlisted exit for a receipt failed: a border with a dead provider still gives one, so its own phones' uploads were never ended.
+Two seeds were the simulator's fault, whose tracking forgot quiet UDP after 30 s. Others were the check's, which took an answered keep-alive for progress, and missed a loss of under 100 ms.
 
 Two wrong guesses: that the reset came from straight segments, which skipped the gate (they now meet it), and that only the way back from a stopped border needed to be the probed one.
 
@@ -50,6 +59,15 @@ Two wrong guesses: that the reset came from straight segments, which skipped the
 |---|---|---|---|
 | `roam_reached` broken, with NAT | 146 | 1 | 1 |
 | Without | 986 | 0 | 1 |
+
+On seeds 9211 to 9213, after the rules above, each run with NAT had one new flow that waited 2.1 to 2.4 s as routers died. Without NAT they had 1, 0 and 0 breaks. So NAT still adds one.
+
+## The long split
+
+A `split` of 60,000 phones on 150 routers with 24 uplinks was squeezed into 210 s (seed 9202, one run). Tables were equal 11.4 s after the mend, where 0.5.1 took 17 to 18 on other seeds. The aim is 7 s, and `lease_known` broke 33 times.
+
+Squeezing also makes 66,000 far roams in 6 s. That broke `roam_reached` 19,254 times, with control at 64% of a link, where 0.5.1 broke it ten times on another seed. It is not traced.
+A guess is that for 5 s after a far roam, every new datagram flow crosses the district to the phone's last border.
 
 ## What real daemons found
 
@@ -84,8 +102,7 @@ A TURN client that would reconnect at 0.5.1's "port unreachable" after 35 s now 
 | W27, W29, W31, W33, W38, W39, W40, W41, O10 to O13 | Their scenarios hold, and are plain. Those of datagram flows may rest on the changed promise: the flow moves, and is checked to go back. |
 | W25, W26, W30, W34, W35, W37 | Gone with the changed promise, for which a stopped daemon counts as out of reach. Their scenarios hold with no `never_began`. |
 | W21 | Gone with it too: a call that moves at an unreported return goes back once its border says that it is unlisted. It never had a test. |
-| W32, W42 | Not shown to be fixed. Neither has a test now: the first's scenario needed an address to be reused within 4 s, and the second was one seed. |
-| W36 | A binding keeps its sender's tag, and the next daemon copies it. Its unit test went with the old code, and has no successor. |
+| W32, W36, W42 | Each has a test again, on the new design. |
 | O4, O5, O7 | Gone, since no datagram flow is held. Their unit tests went with the old code. |
 | W22 | Had been fixed before. |
 | W28, W43, O14 | [A border's own](bugs/next-holder-gets-old-data.md) |
