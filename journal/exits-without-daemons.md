@@ -42,7 +42,7 @@ All with `explore --exits --most-routers 16`. 0.5.1 fails about one seed in 400.
 | A call stayed away after a border started afresh | Flows of unknown age counted as an hour old, and so outbid their true exit. | The first sweep comes before the new programs take over. With no programs to ask, a flow counts as 35 s old. |
 | A call with rare keep-alives never went back | A border's bid fell once it had been idle for 35 s, though the outage was shorter. | A bid has the idle time too. A younger one wins only if it was itself in use for 35 s. With no such rule at all, a program that had reconnected from the same port would have been broken again. |
 | A call moved as a link turned slow | A jump of 268 ms is silence, and the route was gone for 0.9 s. | A flow with a hint waits 4 s for an exit that has stopped without a word. A dead border then costs it about 4.5 s in place of 1.1. The first plan was to call any jump of 100 ms a cut, which a second reader refused. It is now 1 s. |
-| A connection by a border that nobody had heard of was reset after 10 s | Only the phone's first router knew it for a stranger. | No router guesses: the phone must have stayed for 34 s. Backdating that for every phone with no location reset one that had only walked into a piece of its own. |
+| A connection by a border that nobody had heard of was reset after 10 s | Only the phone's first router knew it for a stranger. | The 10 s apply only just after a blackout. Allowing them once a phone had stayed for 34 s failed, since a router does not always see a phone leave and return. |
 | A wait began again at a roam | A keep-alive is numbered one too low, so the answer to the next prod looked like progress. | One byte is no progress. |
 | Flows by six borders were reset or moved | The list had four places, and one more that did not follow the phone. | It has five, and a name for "every border". Each border knows the next by id, so a tour of all needs no longer header. Copying that phone's flows, or a longer header, would only have moved the bound. |
 

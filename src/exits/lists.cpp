@@ -13,9 +13,8 @@ using table::ExitList;
 constexpr Duration kSpread = 5s;
 // And a merge has, after which the borders have said what the list lacks.
 constexpr Duration kMerge = 10s;
-// For which a flow is owed its exit, and that with the time to hear of its return.
-constexpr Duration kOwed = 30s;
-constexpr Duration kLongestSplit = kOwed + kSpread;
+// For which a flow is owed its exit.
+constexpr Duration kLongestSplit = 35s;
 // Daemons that restart together are ready within so long of each other.
 constexpr Duration kStagger = 3s;
 constexpr Duration kLongestBetweenAsks = 2min;
@@ -41,7 +40,7 @@ Lists::Lists(Context& context, table::Table& table, mesh::Mesh& mesh, Outlook& o
       balancer_(balancer),
       tables_(context.host.exit_tables()) {
   // No location keeps the router's own list through a restart.
-  guests_[outbound] = {.arrived = context.now, .wide_until = kNever};
+  guests_[outbound].wide_until = kNever;
   outlook.watch([this] { replan_all(); });
   balancer.on_change = [this] { replan_all(); };
 }
@@ -77,7 +76,7 @@ bool Lists::is_live(const Listed& listed) {
 
 void Lists::on_arrived(Ipv4 address, Mac phone, bool newcomer) {
   const Time now = context_.now;
-  Guest& guest = guests_[address] = {.phone = phone, .arrived = now, .ask_at = now + kSpread};
+  Guest& guest = guests_[address] = {.phone = phone, .ask_at = now + kSpread};
   const table::Location last = table_.location(address);
   for (size_t place = 0; place < last.exits.size() && !last.retired && !newcomer; ++place) {
     const Listed listed{last.exits[place], now + kSpread - table_.age(last), now};
@@ -86,10 +85,9 @@ void Lists::on_arrived(Ipv4 address, Mac phone, bool newcomer) {
         now < context_.started + kLongestSplit)
       guest.list.push_back(listed);
   }
-  // A blackout loses locations, but not leases. The phone's connections have hung since it began.
+  // A blackout loses locations, but not leases.
   const std::optional<table::Claim> lease = table_.standing(phone, address).own;
-  if (!last.known() && lease && lease->recalled() && now < context_.started + kOwed)
-    guest.arrived = Time::min();
+  guest.after_blackout = !last.known() && lease && lease->recalled() && !served_before_.contains(address);
   // Locations do not outlast a restart of every router in reach, and 0.5.1 has no lists at all.
   if (const auto served = served_before_.extract(address)) {
     for (const ExitId exit : served.mapped().value_or(std::vector<ExitId>{})) add(guest, exit, true);

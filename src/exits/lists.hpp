@@ -35,7 +35,7 @@ class Lists {
 
   bool hosts(Ipv4 address) const { return guests_.contains(address); }
   std::optional<Mac> phone_at(Ipv4 address) const;
-  Time arrival_of(Ipv4 hosted) const { return guests_.at(hosted).arrived; }
+  bool came_through_blackout(Ipv4 hosted) const { return guests_.at(hosted).after_blackout; }
   // Null unless it is hosted.
   const ExitPlan* plan_of(Ipv4 address) const;
 
@@ -55,7 +55,7 @@ class Lists {
   // NOLINTNEXTLINE(bugprone-exception-escape): as for Stops
   struct Guest {
     Mac phone;
-    Time arrived;
+    bool after_blackout = false;
     boost::container::static_vector<Listed, table::ExitList::kMost> list;
     Time wide_until = Time::min();   // its list may lack a border, so tours take in the nearest too
     Time blind_until = Time::min();  // it has no list, so they take in those that are yet to start too

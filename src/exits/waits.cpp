@@ -5,7 +5,8 @@
 namespace tidemesh::exits {
 namespace {
 
-// The promised 30 s, and the time to hear that a border has come back.
+// As promised, and that with the time to hear that a border has come back.
+constexpr Duration kOwed = 30s;
 constexpr Duration kPatience = 34s;
 // A border that is in reach has told the phone's router of its flows by then, even after a merge.
 constexpr Duration kTimeToClaim = 10s;
@@ -107,14 +108,14 @@ void Waits::review() {
   }
 }
 
-// By its latest refusal. A connection that first shows itself long after its phone came has made no progress
-// since then, and any border that nobody here has heard of has been out of reach for as long.
+// By its latest refusal. After a blackout a connection has hung for longer than any router has seen.
 bool Waits::is_hopeless(const Hint& hint) const {
   if (!hint.refused || !hint.waited) return false;
   const Time refused_at = context_.now - *hint.refused;
   const Duration waited = *hint.waited - *hint.refused;
   const bool unclaimed = hint.ends && !hint.exit && waited >= kTimeToClaim &&
-                         lists_.arrival_of(hint.owner) <= refused_at - kPatience &&
+                         lists_.came_through_blackout(hint.owner) &&
+                         refused_at - waited < context_.started + kOwed &&
                          outlook_.whole_since(hint.flow.v4()) <= refused_at - kTimeToClaim;
   return refused_at >= informed_at_ && (waited >= kPatience || unclaimed);
 }
