@@ -112,7 +112,7 @@ BREAKS = [
     Break("never_go_back", "connection_kept", "has not gone back", "connections-outlive-a-cut.sim",
           "exits/lists.cpp", "std::ranges::all_of(listed, was_listed)", "BROKEN || OLD"),
     Break("ask_only_the_best_border", "connection_kept", "moved to", "new-flow-leaves-a-restarted-border.sim",
-          "exits/lists.cpp", "if (outlook_.live(exit, v4))\n", "if (BROKEN) continue;\nOLD"),
+          "exits/lists.cpp", "if (outlook_.live(exit, v4)) {", "if (BROKEN) continue;\nOLD"),
     Break("forget_a_border_that_seems_lost", "expectations", "datagrams_strayed",
           "call-begins-as-half-the-links-turn-slow.sim", "exits/lists.cpp",
           "borders_.serves(exit, v4) ? add_stop(", "if (!BROKEN) OLD"),

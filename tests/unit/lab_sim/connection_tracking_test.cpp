@@ -46,20 +46,20 @@ class Tracked : public testing::TestWithParam<bool> {
   Time now{1h};
 };
 
-TEST_P(Tracked, ADatagramFlowLastsLongerOnceItIsAStream) {
+TEST_P(Tracked, ADatagramFlowLastsThreeMinutesWhetherOrNotItIsAnswered) {
   EXPECT_EQ(datagram(false), State::fresh);
   EXPECT_TRUE(tracking.list(now).empty());
   EXPECT_EQ(datagram(true), State::fresh);
-  ASSERT_EQ(life(), 30s);
+  ASSERT_EQ(life(), 180s);
   EXPECT_EQ(tracking.list(now).begin()->first.phone_port, 7);
   EXPECT_FALSE(only().answered);
   EXPECT_EQ(datagram(false), State::established);
-  ASSERT_EQ(life(), 30s);
+  ASSERT_EQ(life(), 180s);
   EXPECT_TRUE(only().answered);
   now += 3s;
   datagram(true);
-  EXPECT_EQ(life(), 120s);
-  now += 120s;
+  EXPECT_EQ(life(), 180s);
+  now += 180s;
   EXPECT_EQ(datagram(false), State::fresh);
 }
 
