@@ -43,7 +43,8 @@ Outlook::Fitness Outlook::fitness(ExitId exit, bool v4) const {
 Time Outlook::awaited_until(ExitId exit, bool v4) {
   const Time stopped = stopped_at(exit);
   const bool unexplained = stopped != kNever && (!borders_.find(exit)->anchor || live(exit, v4));
-  return unexplained ? stopped + kLongestFalseLoss : Time::min();
+  // An untranslated flow loses nothing by moving.
+  return unexplained && translated(v4) ? stopped + kLongestFalseLoss : Time::min();
 }
 
 std::optional<ExitId> Outlook::border_after(std::optional<ExitId> exit, bool v4) const {
