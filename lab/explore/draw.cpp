@@ -88,6 +88,9 @@ Scenario draw_scenario(uint64_t seed, uint32_t most_routers, Mix mix) {
   if (mix == Mix::exits) mislead_routers(scenario, random);
   for (Step& step : scenario.steps) {
     if (mix == Mix::exits && step.verb == Verb::download && random.chance(0.3)) step.verb = Verb::upload;
+    // One call in five sends only a keep-alive, every 3 to 30 s.
+    if (const int64_t ms = step.t / 1ms; mix == Mix::exits && step.verb == Verb::flow && ms % 5 == 0)
+      step.pps = 1.0 / static_cast<double>(3 + ms % 28);
   }
   scenario.layer2_updates = random.chance(0.5);
   return tidy(std::move(scenario));

@@ -40,9 +40,7 @@ class Exits : Stage {
     if (random_.chance(0.3)) {
       add({.t = t, .verb = Verb::download, .phone = phone, .length = length});
     } else {
-      // Some send only keep-alives.
-      const double pps = random_.chance(0.8) ? 20 : 1.0 / static_cast<double>(3 + random_.below(28));
-      add({.t = t, .verb = Verb::flow, .phone = phone, .pps = pps, .length = length});
+      add({.t = t, .verb = Verb::flow, .phone = phone, .pps = 20, .length = length});
     }
     if (random_.chance(0.7)) travel(t, phone);
   }

@@ -50,7 +50,7 @@ TEST(Draw, ASeedIsTheSameScenarioWithEveryCompiler) {
         digest = mix(mix(mix(digest + step.t.count()) + step.phone) + step.to);
     }
   }
-  EXPECT_EQ(digest, 6062158235354633411U);
+  EXPECT_EQ(digest, 16442205129408740940U);
 }
 
 TEST(Shrink, LeavesOnlyWhatTheFailureNeeds) {
