@@ -42,7 +42,7 @@ Outlook::Fitness Outlook::fitness(ExitId exit, bool v4) const {
 
 Time Outlook::awaited_until(ExitId exit, bool v4) {
   const Time stopped = stopped_at(exit);
-  const bool unexplained = stopped != kNever && (!borders_.find(exit)->anchor || live(exit, v4));
+  const bool unexplained = stopped != kNever && (known_.at(exit).vanished || live(exit, v4));
   // An untranslated flow loses nothing by moving.
   return unexplained && translated(v4) ? stopped + kLongestFalseLoss : Time::min();
 }
@@ -123,10 +123,11 @@ void Outlook::on_borders_changed() {
     }
     if (!borders_.serves(entry.exit, false) && !borders_.serves(entry.exit, true)) {
       known.stopped = std::min({known.stopped, entry.lost, now});
+      known.vanished = known.vanished || !entry.anchor;
     } else {
       known.stopped = kNever;
       known.unanswered = 0;
-      known.silent = false;
+      known.vanished = known.silent = false;
       known.probing.cancel();
     }
     const RouterId last = std::exchange(known.run, entry.run);

@@ -48,6 +48,7 @@ class Outlook {
     uint16_t epoch = 0;
     Time forgot = Time::min();
     Time stopped = kNever;  // since when it has served neither family
+    bool vanished = false;  // it has been out of reach since then
     unsigned unanswered = 0;
     bool silent = false;  // its kernel is taken to have stopped too
     Timer probing;
