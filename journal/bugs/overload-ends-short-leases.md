@@ -1,28 +1,34 @@
 # Overload ended short leases
 
 **Found by** the explorer, at a router that was 40 times slower than a server, and by a recording on links of 48 kbit/s. The seed had moved, and the recording was not kept.
-`tests/scenarios/overloaded_renewals.py` shows both in the simulator. Of 300 phones that stand still on leases of 30 s, 286 lost theirs on thin links and 95 at starved routers. Now none does.
+`tests/known/overloaded_renewals.py` shows both in the simulator. Of 300 phones that stand still on leases of 30 s, 286 lost theirs on thin links and 95 at starved routers.
+**It is still open:** 289 and 101 do now.
 The lab had missed most of this, since a slow link lengthens the 4 s that a request may wait.
 
 **Causes.** A renewal had three waits that knew nothing of the time that its phone had left.
 
 | It waited for | What happened | Now |
 |---|---|---|
-| A witness | Full queues dropped most letters. One claim was saved and flooded six times in 48 s, and never acknowledged. | After 1 to 7 s the phone is told 3 minutes at most, or the time that it had left. |
+| A witness | Full queues dropped most letters. One claim was saved and flooded six times in 48 s, and never acknowledged. | It still waits, and that alone loses as many leases. |
 | Ten routers | A ballot may take 6 s and more, and a tentative lease of 10 s has 5 s left. `found-confirmation-over-slow-links-in-a-crowd` passed while 11 leases ran out. | It is renewed as tentative. |
 | The steward | The phone's last renewal had not come, so its claim ran out here, once in the middle of the wait. It gave up, and its DISCOVER got another address. | The address rests for that very phone, so it gets it tentatively. |
 
-**Why a witness can be done without.** In one history the granter loses its disk before its flood has left, and the ACK should have waited. In the other it does not, and the wait costs the lease.
-The router cannot tell which is coming. But in the first the address still rests for 3 minutes beyond the claim that others have, and the phone keeps its packets. A new phone has nothing to lose, and still waits.
-
-**What failed.** With a quarter of the time left for ten routers, three scenarios with slow links promoted nothing. With three fifths, one still never did, since every ballot was too slow. So a late ballot now serves the next renewal, for as long as it would have served its own.
+**What failed for ballots.** With a quarter of the time left for ten routers, three scenarios with slow links promoted nothing. With three fifths, one still never did, since every ballot was too slow. So a late ballot now serves the next renewal, for as long as it would have served its own.
 A phone that asked in its last second got no time for a ballot at all, and 12 seeds of 2,300 missed a promotion. Haste cannot save such a lease, so it waits as before.
 
-**The check.** `small_fragment` now allows a tentative renewal over slow links, if the phone had waited for half of its time. It also allows one after 3 s where the lease need not be known.
+**The check.** `small_fragment` now allows a tentative renewal over slow links, if the phone had waited for half of its time. Where the lease need not be known, a starved router or a faulty disk excuses it too.
 
-**What is left.** A phone that roams before each answer can still run out, since every router begins afresh. With 600 phones that each roam every 10 s, for 100 s:
+**What to try next.** Letters would get through far more often if the routers' own traffic kept to a link's real rate. Its budgets go by `link_kbps`.
 
-| Overload | `lease_s` | Leases that ran out before | After |
+**A new lease that is renumbered.** A phone can also reconnect at a router that has yet to hear of its lease, while the steward is silent. It gives up after 5 s, and gets another address.
+That is [a limit](../limits-of-leases.md): the phone looks like one that names a stale address, which the steward has just lent to another.
+
+## Doing without a witness, and why that went
+
+b5bcbbad acknowledged a renewal whose witness was silent for 1 to 7 s. It told 3 minutes at most, or the time that the lease had left, since the address would rest that long if the granter lost its disk.
+No standing phone then lost its lease, under either overload. Phones that roamed before each answer still did. With 600 that each roam every 10 s, for 100 s, this many leases ran out:
+
+| Overload | `lease_s` | Before that commit | With it |
 |---|---|---|---|
 | 48 kbit/s | 30 | 802 | 237 |
 | 48 kbit/s | 60 | 396 | 42 |
@@ -30,10 +36,20 @@ A phone that asked in its last second got no time for a ballot at all, and 12 se
 | 48 kbit/s | 3,600 | 0 | 0 |
 | 400 times slower | 30 | 663 | 209 |
 
-Letters would get through far more often if the routers' own traffic kept to a link's real rate. Its budgets go by `link_kbps`.
+It weakened `lease_saved`, and the guess that the rest covers the loss was wrong. A second reader (a model) found four holes, the last three by reading:
 
-**A new lease that is renumbered.** A phone can also reconnect at a router that has yet to hear of its lease, while the steward is silent. It gives up after 5 s, and gets another address.
-That is [a limit](../limits-of-leases.md): the phone looks like one that names a stale address, which the steward has just lent to another.
+- The claim is saved at full length, so a second request took it for the time that the lease had left. With the neighbours' disks hung, a phone was told 370 s and then 587 s. After a blackout in which the granter lost its disk, another phone got the address (`reconnections-with-no-witness`).
+- With `lease_s` under 180, a canvass ends the rest after 10 s.
+- The rest bars no phone that names the address.
+- A reconnection can be a first grant, and then nothing rests.
+
+The first hole was older than that commit, in the answer to a reconnection that waits for a disk. So a router now keeps, for each of its claims that lacks a witness, the end that had one, and tells only that.
+A restart forgets this, and gave the same duplicate (`reconnection-after-a-restart-with-no-witness`). A claim that is no newer than the lease file was at the start is therefore told for 30 s at most, like one from a disk.
+
+**The lab missed the duplicate.** Its check of grants needs the two routers together from one ACK to the other, which a blackout breaks. Its check of spread expects no witness while no neighbour's disk works, so it excused the lease that was lost with the granter's disk.
+Both scenarios therefore use an `expect` line. The lab also took every short ACK for a tentative one. A late one, to a firm phone that reconnects, now counts as firm if it is under half of a tentative lease.
+
+**One disk can still be all.** If the granter's disk hangs, one other router's stands in, and a second gets only 1 s. The loss of that one disk in a blackout gives a duplicate (`only-disk-that-saved-a-renewal-is-lost`).
 
 ## A steward whose disk hangs
 

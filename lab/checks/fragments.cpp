@@ -66,10 +66,27 @@ Duration counted_from(const Inquiry& inquiry, const Sight& ack) {
   return ack.asked;
 }
 
-// A phone that waited any longer to be made firm might have lost the lease that it had. Only slow links
-// excuse that, unless the router need not know the lease, and so had to ask its steward.
+// Some router in the fragment was starved, or had a faulty disk, during the exchange.
+bool routers_held_up(const Inquiry& inquiry, const Sight& ack) {
+  std::vector<bool> starved(inquiry.scenario.routers.size());
+  for (const Step& step : inquiry.scenario.steps) {
+    if (step.verb != Verb::slow || step.t > ack.t) continue;
+    for (const RouterIndex router : step.routers)
+      starved[router] = step.factor > 1 || (starved[router] && step.t > ack.asked);
+  }
+  for (RouterIndex router = 0; router < starved.size(); ++router) {
+    if ((starved[router] || !inquiry.timeline.disk_works(router, ack.asked, ack.t)) &&
+        inquiry.timeline.ever_together(ack.router, router, ack.asked, ack.t))
+      return true;
+  }
+  return false;
+}
+
+// A phone that waited any longer to be made firm might have lost the lease that it had. Slow links excuse
+// that. So does a starved router or a faulty disk, if the router had to ask the steward of an unknown lease.
 bool could_not_wait(const Inquiry& inquiry, const Sight& ack, const Sight* before, bool known) {
-  if (ack.asking == Asking::discover || (known && inquiry.timeline.slack(ack.asked) == 0s)) return false;
+  if (ack.asking == Asking::discover) return false;
+  if (inquiry.timeline.slack(ack.asked) == 0s && (known || !routers_held_up(inquiry, ack))) return false;
   const Duration left =
       before != nullptr && ack.asking == Asking::renew ? expiry_of(*before) - ack.asked : 0s;
   return ack.t - ack.asked >= (left > kRounding ? left / 2 : Duration(3s));

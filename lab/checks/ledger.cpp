@@ -37,12 +37,23 @@ Ledger::Ledger(const Scenario& scenario, const Record& record)
   for (Phone& phone : phones_) {
     for (const Hold& hold : phone.holds) {
       all_.push_back(&hold);
+      find_still_firm(hold);
       holds_[hold.address.value].push_back(&hold);
       if (!hold.ended_by(Saw::nak)) continue;
       for (Bid& bid : phone.bids) {
         if (std::ranges::count(hold.acks, bid.sight) > 0) bid.ending = hold.ending;
       }
     }
+  }
+}
+
+// A reconnection that waits for a disk is told only time that is saved. No tentative grant is so short.
+void Ledger::find_still_firm(const Hold& hold) {
+  for (size_t i = 1; i < hold.acks.size(); ++i) {
+    const Sight& ack = *hold.acks[i];
+    if (ack.asking == Asking::reboot && ack.t - ack.asked >= 1s && Seconds(ack.lease_s) < tentative_ / 2 &&
+        firm(*hold.acks[i - 1]))
+      still_firm_.insert(&ack);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
 #include <span>
 
 #include "world/record.hpp"
@@ -79,7 +80,9 @@ class Ledger {
   bool slept(PhoneIndex phone, Duration from, Duration to) const;
   // The first moment, from `t` on, at which it is not asleep.
   Duration awake_from(PhoneIndex phone, Duration t) const;
-  bool firm(const Sight& ack) const { return Seconds(ack.lease_s) > tentative_; }
+  bool firm(const Sight& ack) const {
+    return Seconds(ack.lease_s) > tentative_ || still_firm_.contains(&ack);
+  }
 
  private:
   struct Phone {
@@ -92,6 +95,7 @@ class Ledger {
     Duration cloned = kLost;
   };
 
+  void find_still_firm(const Hold& hold);
   void take_step(const Step& step);
   void take_place(Phone& phone, const Sight& sight) const;
   static void take_lease(Phone& phone, const Sight& sight);
@@ -99,6 +103,7 @@ class Ledger {
 
   const Scenario& scenario_;
   Seconds tentative_;
+  std::set<const Sight*> still_firm_;  // ACKs that are short, but of a firm lease
   std::vector<Phone> phones_;
   std::vector<const Hold*> all_;
   boost::unordered_flat_map<uint32_t, std::vector<const Hold*>> holds_;

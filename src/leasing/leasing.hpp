@@ -5,6 +5,7 @@
 #include "leasing/nearby.hpp"
 #include "leasing/quorum.hpp"
 #include "leasing/table_copy.hpp"
+#include "leasing/unwitnessed.hpp"
 #include "leasing/witness.hpp"
 #include "ownership/endings.hpp"
 #include "ownership/ownership.hpp"
@@ -88,6 +89,9 @@ class Leasing final : ownership::Environment {
   bool quorum_in_reach() const override { return ready() && helpers_.quorum.in_reach(); }
   bool merging() const override { return !merged_within(0s); }
   bool merged_within(Duration time) const override;
+  Time witnessed_until(const Claim& claim) const override {
+    return unwitnessed_.witnessed_until(claim, now() + ownership::Granter::kStopgap);
+  }
   uint32_t random(uint32_t bound) override { return context_.random.below(bound); }
 
   void send(RouterId to, const Message& message) override;
@@ -113,6 +117,7 @@ class Leasing final : ownership::Environment {
   }
   void report_barred(Mac phone, Ipv4 address) override { helpers_.conflicts.on_use(phone, address); }
 
+  void await_witness(const Claim& record);
   void publish_disk();
   void watch_merge();
   void save_ring();
@@ -127,6 +132,7 @@ class Leasing final : ownership::Environment {
   ownership::Ring ring_;
   uint32_t agreed_size_ = 0;  // as the Store has it
   ownership::Ownership ownership_;
+  Unwitnessed unwitnessed_;
   Nearby nearby_{context_, table_, mesh_, helpers_.store};
   TableCopy copy_{context_, table_, readiness_, helpers_.store};
   std::map<std::optional<Mac>, Timer> timers_;  // one for each open exchange, and the steward's

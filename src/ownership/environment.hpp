@@ -91,6 +91,8 @@ class Environment {
   virtual bool merging() const = 0;
   // Perhaps, since nothing but time is lacking.
   virtual bool merged_within(Duration /*time*/) const { return false; }
+  // When the claim lapses, without those of this router's renewals that no witness has saved.
+  virtual Time witnessed_until(const Claim& claim) const { return claim.lapses(); }
   virtual uint32_t random(uint32_t bound) = 0;
 
   // A message may be lost, repeated or delayed for any time. One to self() is only delayed.

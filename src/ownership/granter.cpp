@@ -34,11 +34,7 @@ constexpr Duration kTimeToAccept = 2s;
 // A phone that reconnects gives its lease up after 5 s, and may have waited for a steward already.
 constexpr Duration kLongestSave = 2500ms;
 constexpr Duration kLongestReconnection = 4s;
-// For a witness, however little or much time the phone's lease has left.
 constexpr Duration kShortestWait = 1s;
-constexpr Duration kLongestWait = 7s;
-// A lease from a disk may yet be found to be over, so it is told only for as long as a slow disk needs.
-constexpr Duration kStopgap = 30s;
 
 Seconds length(const Environment& env, bool firm) {
   return firm ? env.settings().lease : env.settings().tentative_lease();
@@ -450,7 +446,7 @@ void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const St
     exchange.save_overdue = env.now() + std::clamp(exchange.began + kLongestReconnection - env.now(),
                                                    kShortestWait, kLongestSave);
     if (standing.own && !standing.own->yields())
-      exchange.held_until = std::min(standing.own->lapses() - table::kMargin,
+      exchange.held_until = std::min(env.witnessed_until(*standing.own) - table::kMargin,
                                      standing.own->running() ? kNever : exchange.save_overdue + kStopgap);
   }
   if (loan) unsaved_[exchange.ticket] = exchange.borrower.spend();
@@ -458,20 +454,6 @@ void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const St
   exchange.saving = true;
   env.save(record, exchange.ticket);
   await_save(env, exchange);
-}
-
-// Overload may hide every witness. A phone that has a lease to lose then goes without, but for no longer than
-// its address would rest if this disk were lost.
-void Granter::await_witness(const Environment& env, Exchange& exchange, const Claim& record) {
-  if (exchange.request.has_no_lease()) return;
-  const Standing before = env.standing(record.phone, record.address);
-  if (before.own && before.own->running())
-    exchange.held_until = std::max(exchange.held_until, before.own->lapses() - table::kMargin);
-  exchange.held_until =
-      std::max(exchange.held_until, std::min(record.lapses() - table::kMargin, env.now() + kLongestTransit));
-  if (exchange.save_overdue != kNever) return;
-  const Duration wait = std::min(time_in_hand(env, exchange.request, before) / 4, kLongestWait);
-  exchange.save_overdue = std::max(exchange.began + wait, env.now() + kShortestWait);
 }
 
 // The time that a saved lease has left needs no disk. The renewal is published all the same.
@@ -488,18 +470,12 @@ void Granter::await_save(Environment& env, Exchange& exchange) {
 
 // A saved claim is a lease, whether or not its phone ever hears of it.
 void Granter::on_saved(Environment& env, const Claim& record, Ticket ticket, bool saved) {
-  if (Exchange* exchange = find(env, record.phone, ticket); exchange != nullptr && saved)
-    await_witness(env, *exchange, record);
   if (saved) env.publish(record);
   const auto loan = unsaved_.extract(ticket);
   if (loan && !saved && env.keeps(Safeguard::given_back))
     env.send(loan.mapped().lender, GiveBack{loan.mapped().ticket});
-  if (Exchange* exchange = find(env, record.phone, ticket)) {
-    if (!saved) return abandon(env, record.phone);
-    if (exchange->save_overdue != kNever)
-      env.wake(record.phone, std::max<Duration>(0s, exchange->save_overdue - env.now()));
-    return env.witness(record, ticket);
-  }
+  if (find(env, record.phone, ticket) != nullptr)
+    return saved ? env.witness(record, ticket) : abandon(env, record.phone);
   if (Exchange* next = find(env, record.phone); next != nullptr && loan && next->request.takes_any())
     advance(env, *next);
 }

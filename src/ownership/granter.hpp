@@ -18,6 +18,8 @@ class Granter {
   static constexpr size_t kMaxExchanges = 1024;
   // From the phone's last request.
   static constexpr Duration kExchangeLife = 16s;
+  // A lease from a disk may yet be found to be over, so it is told only for as long as a slow disk needs.
+  static constexpr Duration kStopgap = 30s;
 
   // False if too many exchanges are open.
   bool on_request(Environment& env, const LeaseRequest& request);
@@ -58,7 +60,7 @@ class Granter {
     bool wish_refused = false;
     bool saving = false;
     Duration saving_took{};  // if that was so long that the claim no longer covered the lease
-    // If the phone has a lease to lose: how long it can be given with no more saving, and when to do so.
+    // If the phone is reconnecting: when the lease that it had ends, and when to tell it only that.
     Time held_until = Time::min();
     Time save_overdue = kNever;
     auto fields() {
@@ -77,7 +79,6 @@ class Granter {
   void borrow(Environment& env, Exchange& exchange, std::optional<Ipv4> address);
   void refuse(Environment& env, Exchange& exchange, const table::Standing& standing);
   void write(Environment& env, Exchange& exchange, Ipv4 address, const table::Standing& standing);
-  static void await_witness(const Environment& env, Exchange& exchange, const Claim& record);
   void await_save(Environment& env, Exchange& exchange);
   void acknowledge(Environment& env, Exchange& exchange, const Claim& record);
 

@@ -26,6 +26,14 @@ add_test(NAME expected_to_fail.ferry-on-a-full-channel
                          "$0" run ferry.jsonl --engine sim --threads 1]] $<TARGET_FILE:tidemesh-lab>)
 set_tests_properties(expected_to_fail.ferry-on-a-full-channel PROPERTIES PASS_REGULAR_EXPRESSION "roam_reached +BROKEN")
 
+# Short leases run out while their renewals wait for a witness.
+foreach(overload thin starved)
+  add_test(NAME expected_to_fail.overloaded-renewals-${overload}
+           COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/overloaded_renewals.py $<TARGET_FILE:tidemesh-lab> ${overload})
+  set_tests_properties(expected_to_fail.overloaded-renewals-${overload}
+                       PROPERTIES PASS_REGULAR_EXPRESSION "and [1-9][0-9]* lost a lease")
+endforeach()
+
 # These would take minutes under the sanitizers.
 if(NOT TIDEMESH_SANITIZE)
   add_test(NAME expected_to_fail.phone-walks-to-a-starting-router

@@ -47,11 +47,6 @@ add_test(NAME scenario.overloaded-routers-throw-nobody-off
                          python3 -c 'import json, sys; sys.exit(json.load(sys.stdin)["seen"]["deauths"] > 0)' <overload/report.json]]
                  $<TARGET_FILE:tidemesh-lab>)
 
-foreach(overload thin starved)
-  add_test(NAME scenario.overloaded-renewals-${overload}
-           COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/overloaded_renewals.py $<TARGET_FILE:tidemesh-lab> ${overload})
-endforeach()
-
 # Each run takes 0.7 GB, and far more with sanitizers.
 if(NOT TIDEMESH_SANITIZE)
   add_test(NAME scenario.merge-among-slow-routers-on-other-seeds

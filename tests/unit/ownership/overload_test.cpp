@@ -29,9 +29,8 @@ struct Overload : Counter {
   bool witnesses_answer = true;
 };
 
-TEST_F(Overload, AShortLeaseIsRenewedInTimeWithNoWordFromTenRoutersOrAWitness) {
+TEST_F(Overload, AShortLeaseIsRenewedInTimeWithNoWordFromTenRouters) {
   chosen.lease = 30s;
-  witnesses_answer = false;
   hold(7500ms, Claim::State::tentative);
   ask(Kind::renewing, theirs);
   pass(6s);
@@ -39,23 +38,23 @@ TEST_F(Overload, AShortLeaseIsRenewedInTimeWithNoWordFromTenRoutersOrAWitness) {
   EXPECT_GE(acks[0], 13s);
 }
 
-TEST_F(Overload, ALongLeaseWithNoWitnessGrowsByNoMoreThanItsAddressWouldRest) {
+TEST_F(Overload, ARenewalWaitsForItsWitness) {
   witnesses_answer = false;
   hold(1min, Claim::State::firm);
   ask(Kind::renewing, theirs);
   lend_as_asked();
-  pass(6900ms);
+  pass(15s);
+  EXPECT_GT(standing(kPhone, theirs).lapses, time + 59min);
   EXPECT_THAT(acks, IsEmpty());
-  pass(200ms);
-  EXPECT_THAT(acks, ElementsAre(kLongestTransit - 7s));
 }
 
-TEST_F(Overload, NorIsItCutShort) {
+TEST_F(Overload, AReconnectionWithNoWitnessIsToldOnlyTheTimeThatItHad) {
   witnesses_answer = false;
-  hold(30min, Claim::State::firm);
-  ask(Kind::renewing, theirs);
-  pass(7100ms);
-  EXPECT_THAT(acks, ElementsAre(30min - 7s));
+  hold(1min, Claim::State::firm);
+  ask(Kind::init_reboot, theirs);
+  lend_as_asked();
+  pass(2600ms);
+  EXPECT_THAT(acks, ElementsAre(57s));
 }
 
 TEST_F(Overload, ANewPhoneWaitsForItsWitness) {
