@@ -115,7 +115,7 @@ BREAKS = [
           "exits/lists.cpp", "if (outlook_.live(exit, v4)) {", "if (BROKEN) continue;\nOLD"),
     Break("forget_a_border_that_seems_lost", "expectations", "datagrams_strayed",
           "call-begins-as-half-the-links-turn-slow.sim", "exits/lists.cpp",
-          "borders_.serves(exit, v4) ? add_stop(", "if (!BROKEN) OLD"),
+          "if (outlook_.live(exit, v4)) {", "if (BROKEN && !borders_.serves(exit, v4)) continue;\nOLD"),
     Break("end_connections_early", "connection_kept", "was ended", "connections-outlive-a-cut.sim",
           "exits/waits.cpp", "constexpr Duration kPatience = 34s;",
           "const Duration kPatience = BROKEN ? 26s : 34s;"),
