@@ -9,3 +9,5 @@ None showed on [the new exits](../exits-without-daemons.md), and each now has a 
 | W42: a reset on `--slow` seed 20029709 | `call-begins-as-half-the-links-turn-slow` | The same, of one that only seems to be lost |
 
 W42 had not been traced. 0.5.1 still fails that seed, and shrinks it to one fault: 66 links get 234 ms of delay, 0.4 s after a call begins, and a second later the call leaves by another border.
+
+Since calls wait for an exit that falls silent, that scenario holds with the rule taken out too. The broken router is therefore run on `call-stays-as-a-link-turns-slow`.
