@@ -76,7 +76,7 @@ bool is_poor(const Json& reception) {
 Json diagnosed(Json line, Bytes status) {
   try {
     // The depth is limited because copying a value recurses.
-    line["status"] = Json::parse(status.begin(), status.end(),
+    line["status"] = Json::parse(std::string(status.begin(), status.end()),
                                  [](int depth, Json::parse_event_t, Json&) { return depth < kDeepest; });
     line["cause"] = cause_in(line["status"], line["links"]).value_or(Json());
   } catch (const Json::exception&) {
