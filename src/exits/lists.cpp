@@ -85,9 +85,9 @@ void Lists::on_arrived(Ipv4 address, Mac phone, bool newcomer) {
         now < context_.started + kLongestSplit)
       guest.list.push_back(listed);
   }
-  // A blackout loses locations, but not leases.
-  const std::optional<table::Claim> lease = table_.standing(phone, address).own;
-  guest.after_blackout = !last.known() && lease && lease->recalled() && !served_before_.contains(address);
+  const auto is_known = [&](const Listed& listed) { return !borders_of(listed).empty(); };
+  guest.after_blackout =
+      rebooted_ && table_.standing(phone, address).own && std::ranges::all_of(guest.list, is_known);
   // Locations do not outlast a restart of every router in reach, and 0.5.1 has no lists at all.
   if (const auto served = served_before_.extract(address)) {
     for (const ExitId exit : served.mapped().value_or(std::vector<ExitId>{})) add(guest, exit, true);

@@ -24,6 +24,8 @@ class Lists {
   void on_arrived(Ipv4 address, Mac phone, bool newcomer);
   // Before the arrivals of the phones that the last daemon delivered to.
   void on_restarted(const Preserved& last);
+  // This daemon has started afresh, in a district that its disk remembers.
+  void on_rebooted() { rebooted_ = true; }
   void on_withdrawn(Ipv4 address);
   // For a location that is about to be published.
   table::ExitList publish(Ipv4 address);
@@ -86,6 +88,7 @@ class Lists {
   // With the borders that the last daemon toured, if that is known. Until the next chore.
   std::map<Ipv4, std::optional<std::vector<ExitId>>> served_before_;
   uint64_t arrivals_ = 0;
+  bool rebooted_ = false;
   Time chore_at_;
 };
 
