@@ -22,7 +22,9 @@ The report has up to four radios each of six routers, and then this router's oth
 First come the routers that phones have lately gone to from here, the commonest first. The nearest by route fill the rest, and are all that a daemon has when it starts.
 
 - A router that is out of reach leaves the list in about 6 s. A change of channel reaches it in about 30 s.
-- A reload of hostapd turns the report off for up to 30 s, and beacons offer it only once a station has joined. `rrm_neighbor_report=1` in hostapd's file avoids both.
+- A reload of hostapd turns the report off for up to 30 s, and beacons no longer offer it. `rrm_neighbor_report=1` in hostapd's file avoids both.
+- We had believed that beacons offer the report once a station has joined. They did not, and only probe responses did. A phone whose scan heard a beacon last then associated without 802.11k, and
+  the radio test failed in 9 runs of 32. The daemon now sends `UPDATE_BEACON` when it first turns the report on.
 - Entries that you add to hostapd yourself stay.
 - `tidemeshctl status` says how many neighbours each hostapd reports. One that lacks or refuses `SHOW_NEIGHBOR` gets none, and works as before.
 

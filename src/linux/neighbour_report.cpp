@@ -129,8 +129,10 @@ NeighbourReport::Commands NeighbourReport::check() {
 
 NeighbourReport::Commands NeighbourReport::enclosed(Commands edits) {
   awaited_ = true;
-  asked_ = own_.has_value();
+  const bool first = !std::exchange(asked_, own_.has_value());
   if (!own_) return {"STATUS", "PING"};
+  // A phone asks for no report if it has found the radio by a beacon that offers none.
+  if (first) edits.insert(edits.begin(), "UPDATE_BEACON");
   edits.insert(edits.begin(), {"STATUS", "SET rrm_neighbor_report 1"});
   edits.insert(edits.end(), {"SHOW_NEIGHBOR", "PING"});
   return edits;
