@@ -59,7 +59,7 @@ A second reader (a model) accepts these two for 0.6's exits.
 
 | Case | One history | Its twin | What a router does |
 |---|---|---|---|
-| `upload-from-an-unknown-border-meets-a-rebooted-router` | The router has just started, and has only the phone's lease. The connection has hung since the power failed, and must be ended within 40 s of that. | The phone spent that time at a border that nobody here has heard of, and is owed 30 s from now. | In its first 30 s, it resets a connection that no border claims for 10 s. |
+| `upload-from-an-unknown-border-meets-a-rebooted-router` | The router has just booted, and knows the phone's lease. The connection has hung since the power failed, and must be ended within 40 s of that. | The phone spent that time at a border that nobody here has heard of, and is owed 30 s from now. | In its first 30 s, it resets a connection that no border claims for 10 s. |
 | A stranded flow pauses for over 2 s, at a radio that sends no layer 2 update | The phone stood still, and must be told by 40 s. | It went unreported to its exit and back. | The wait begins again. |
 
 That reader refused two more. A listener that is never told has no twin that asks for the opposite, and a note on disk could mend it.

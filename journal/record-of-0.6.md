@@ -12,6 +12,7 @@ The tester read a sample of each check's findings, and not all of them.
 | b6377695 | 0 | 1 | 0 |
 | 02de919e | 0 | 1 | 1 |
 | 552fe15d | 0 | 3 | 0 |
+| 31da9b77 | 0 | 3 | 1 |
 
 No daemon crashed, no fragment granted an address twice, no loop lasted 1 s, and no guard or order failed. These broke:
 
@@ -61,3 +62,8 @@ At 528c2476 `new_phone_inherits_an_exit` stopped, since its addresses were still
 |---|---|
 | f0cc8065: no prod opens a connection of the lab's phones. | Stricter. A prod had turned a connection that was still opening into an open one, which ended its tries and so hid a late start. It has no test of its own, and Linux would answer such a segment with a reset. |
 | 8f7e71d4: the audit takes no tentative lease for the time left of a firm one. | As strict, but for one kind of ACK: it took 2.5 s or more, and its length fits both. That no longer proves a firm lease to `renews_firm`, `firm_not_revoked` or `on_trust`. Nobody outside could tell, and the firm lease's own ACK still binds every router that must know it. Its test fails without the change, and has both sides. |
+
+## The last record
+
+At 31da9b77, twelve TCP connections of walking phones hung for 41 to 63 s after a blackout. The early reset then needed a phone with no location, which a walker has at its second router.
+It now needs only a router that has just booted. No record has been made since. One call also failed to go back after its side of a split had lost power (audit seed 710060), which is not traced.

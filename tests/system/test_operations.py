@@ -279,7 +279,7 @@ def test_bad_and_idle_clients_do_not_disturb_the_daemon(net: Network) -> None:
 
 
 @pytest.mark.parametrize("word, message", [("history", "history needs an argument: An IP or MAC address"),
-                                           ("top", "top is no command")])
+                                           ("bottom", "bottom is no command")])
 def test_a_mistaken_command_is_explained(word: str, message: str) -> None:
     done = subprocess.run([BUILD / "tidemeshctl", word], capture_output=True, text=True)
     assert done.returncode == 2 and message in done.stderr

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
@@ -284,18 +286,25 @@ TEST(FairDrop, AFlowThatHasPausedGetsPastItsPhonesBusyOnes) {
   EXPECT_GT(outlet.dropped, outlet.passed);
 }
 
-TEST(FairDrop, APhoneGainsNoShareByUsingEachPortOnce) {
-  for (const uint32_t phones : {4, 15, 100}) {
-    bpf::Usage usage{};
-    bpf::Outlet outlet{.ns_per_byte = 4000};
-    std::vector<double> passed(phones);
-    for (uint32_t ms = 10'000; ms < 200'000; ++ms) {
-      const uint32_t phone = ms % phones;
-      const bpf::Offer offer{1500, 1, phone, phone == 0 ? ms : 0};
-      passed[phone] += outlet.admit(uint64_t{ms} * 1'000'000, offer, usage).lane != bpf::Lane::dropped;
-    }
-    EXPECT_LT(passed[0], 1.1 * std::ranges::min(passed)) << phones;
+// Against the phone that gets least.
+double gain_by_using_each_port_once(uint32_t phones) {
+  bpf::Usage usage{};
+  bpf::Outlet outlet{.ns_per_byte = 4000};
+  std::vector<double> passed(phones);
+  for (uint32_t ms = 10'000; ms < 200'000; ++ms) {
+    const uint32_t phone = ms % phones;
+    const bpf::Offer offer{1500, 1, phone, phone == 0 ? ms : 0};
+    passed[phone] += outlet.admit(uint64_t{ms} * 1'000'000, offer, usage).lane != bpf::Lane::dropped;
   }
+  return passed[0] / std::ranges::min(passed);
+}
+
+TEST(FairDrop, APhoneGainsNoShareByUsingEachPortOnce) {
+  for (const uint32_t phones : {4, 15, 100}) EXPECT_LT(gain_by_using_each_port_once(phones), 1.1) << phones;
+}
+
+TEST(FairDropExpectedToFail, APhoneAmongFortyGainsNoShareByUsingEachPortOnce) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(gain_by_using_each_port_once(40), 1.1), "gain_by");
 }
 
 TEST_F(Pacer, ManyFlowsGetAPhoneOneShare) {
