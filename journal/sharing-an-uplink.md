@@ -36,3 +36,5 @@ The queue hides a full provider from the handshakes that [spread connections](bo
 With BBR they stay apart until those connections end. The next daemon would have to ask for each window, as it does for bindings.
 
 **What is left.** A sender that ignores losses and has no window to lower, as QUIC with BBR, can still fill the provider's queue. So can a phone with a hundred such TCP connections. Neither was run.
+
+**Under load.** On a machine with twice as much work as cores, the test with BBR once gave 1.253 times. On a quiet one, twelve runs gave 1.00 to 1.02. These tests now run alone, with the same limits.

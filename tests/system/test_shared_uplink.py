@@ -19,6 +19,8 @@ from test_forgotten_connections import lose_power
 from test_guards_fail_closed import district
 from test_guards_without_daemon import Knock, arrivals
 
+pytestmark = pytest.mark.alone
+
 DOWN, UP = 10_000, 4_000  # kbit/s
 
 
