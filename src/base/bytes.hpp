@@ -82,6 +82,7 @@ class Writer {
   void truncate(size_t size) { bytes_.resize(size); }
 
   Writer& put(Bytes bytes) {
+    begin_with_room(bytes.size());
     bytes_.insert(bytes_.end(), bytes.begin(), bytes.end());
     return *this;
   }
@@ -90,6 +91,7 @@ class Writer {
     return *this;
   }
   Writer& number(uint64_t value, size_t width) {
+    begin_with_room(width);
     while (width-- > 0) bytes_.push_back(value >> (8 * width));
     return *this;
   }
@@ -108,6 +110,12 @@ class Writer {
   }
 
  private:
+  // A vector that grows byte by byte moves six times on the way to the size of most messages.
+  void begin_with_room(size_t count) {
+    constexpr size_t kLeastRoom = 56;
+    if (bytes_.capacity() == 0 && count != 0) bytes_.reserve(std::max(count, kLeastRoom));
+  }
+
   Buffer bytes_;
 };
 

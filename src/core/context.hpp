@@ -24,6 +24,14 @@ struct Context {
     timer.set(timers, now + delay, std::move(action));
   }
 
+  // All input that reached the machine before this has been read. A wait for an answer goes by this clock and
+  // not by `now`, so that a router which runs late takes nobody for silent.
+  Time heard() const { return std::min(now, unread_since); }
+  // For an action that concludes something from the lack of an answer.
+  void after_silence(Timer& timer, Duration delay, std::function<void()> action) {
+    timer.set(timers.silences, now + delay, std::move(action));
+  }
+
   // `name` must be a string literal.
   void count(std::string_view name, uint64_t amount = 1) { counters[name] += amount; }
 
@@ -45,6 +53,9 @@ struct Context {
   const Time started;
   Time now;
   Time arrived;  // when the mesh packet in hand reached the machine
+  Time unread_since = kNever;
+  Duration stalled{};  // the sum of the long waits for a processor, in which the router said nothing
+  Timers timers;
   // The last daemon's tables still forward. This router's own routes are not in effect, so it advertises
   // none.
   bool restarting = false;
@@ -65,7 +76,6 @@ struct Context {
   // That neighbour's route must not displace a working one from another origin, for now.
   std::function<bool(uint8_t neighbour, const Prefix&, RouterId origin)> may_be_rival =
       [](uint8_t, const Prefix&, RouterId) { return false; };
-  Timers timers;
 
  private:
   std::map<std::string_view, Time> last_told_;

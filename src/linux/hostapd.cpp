@@ -83,10 +83,10 @@ void Hostapd::open() try {
   }
   socket_ = std::move(socket);
   loop_.watch(socket_->fd(), [this] {
-    socket_->receive([this](const Datagram& datagram) {
+    loop_.note_unread(socket_->receive([this](const Datagram& datagram) {
       on_message(datagram.arrived,
                  {reinterpret_cast<const char*>(datagram.bytes.data()), datagram.bytes.size()});
-    });
+    }));
   });
 } catch (const std::system_error& error) {
   socket_.reset();

@@ -49,6 +49,7 @@ MeshSocket::MeshSocket(DatagramSocket& socket, EventLoop& loop, Netlink& netlink
     : urgent_(socket),
       routine_(AF_INET6, SOCK_DGRAM),
       frames_(AF_PACKET, SOCK_DGRAM),
+      loop_(loop),
       netlink_(netlink),
       next_hops_(next_hops),
       handler_(std::move(handler)) {
@@ -72,10 +73,10 @@ MeshSocket::MeshSocket(DatagramSocket& socket, EventLoop& loop, Netlink& netlink
 }
 
 void MeshSocket::read(DatagramSocket& socket) {
-  socket.receive([&](const Datagram& datagram) {
+  loop_.note_unread(socket.receive([&](const Datagram& datagram) {
     if (&socket == &routine_) ++routine_read_;
     on_datagram(datagram);
-  });
+  }));
 }
 
 // Linux counts each routine packet as a drop of the urgent socket's, whose filter refuses it. So the rest can

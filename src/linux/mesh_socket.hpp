@@ -32,6 +32,7 @@ class MeshSocket {
   DatagramSocket& urgent_;
   DatagramSocket routine_;
   DatagramSocket frames_;  // only sends
+  EventLoop& loop_;
   Netlink& netlink_;
   NextHops& next_hops_;
   Handler handler_;

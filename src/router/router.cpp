@@ -92,7 +92,10 @@ bool Router::save_all(Time now) {
   return parts.store.hurry();
 }
 
-Time Router::poll(Time now) { return parts_->at(now).poll(); }
+Time Router::poll(Time now, Time unread_since) {
+  parts_->context.unread_since = unread_since;
+  return parts_->at(now).poll();
+}
 
 void Router::on_sent(Time left) { parts_->mesh.on_sent(left); }
 

@@ -72,7 +72,8 @@ class Router {
   void vacate();
 
   // Does what is due, sends what the inputs caused, and says when to call again.
-  Time poll(Time now);
+  // Input that reached the machine at `unread_since` or later may still be waiting.
+  Time poll(Time now, Time unread_since = kNever);
   // How long after that routine packets must be read.
   Duration routine_wait() const;
   // What the last poll sent had left by then. A shell in which polls take no time need not say.

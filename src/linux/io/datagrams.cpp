@@ -91,7 +91,7 @@ DatagramSocket::DatagramSocket(int domain, int type, int protocol)
   if (domain != AF_UNIX) lift_send_limit(fd_);
 }
 
-void DatagramSocket::receive(const std::function<void(const Datagram&)>& handle) {
+Time DatagramSocket::receive(const std::function<void(const Datagram&)>& handle) {
   using std::chrono::nanoseconds;
   static Batch batch;
   for (int round = 0; round < kBatchesAtOnce; ++round) {
@@ -114,9 +114,10 @@ void DatagramSocket::receive(const std::function<void(const Datagram&)>& handle)
     }
     if (count < kBatch) {
       emptied_ = before;
-      return;
+      return kNever;
     }
   }
+  return last_arrived_;
 }
 
 Time DatagramSocket::read_until() const {

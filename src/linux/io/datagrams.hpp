@@ -26,8 +26,9 @@ class DatagramSocket {
   DatagramSocket(int domain, int type, int protocol = 0);
 
   const Fd& fd() const { return fd_; }
-  // Reads a bounded number, so that a flood here cannot starve the other sockets.
-  void receive(const std::function<void(const Datagram&)>& handle);
+  // Reads a bounded number, so that a flood here cannot starve the other sockets. It gives the time since
+  // which some may be unread, or kNever.
+  Time receive(const std::function<void(const Datagram&)>& handle);
   // All that came before this has been read. It is kNever if nothing waits.
   Time read_until() const;
   // How many the kernel has dropped for want of room.

@@ -25,15 +25,20 @@ void EventLoop::forget(const Fd& fd) {
 
 void EventLoop::wait(Time deadline) {
   int count = 0;
+  Time start;
+  Duration sleep;
   // Resuming after a pause interrupts the wait. The inputs must still be read before the timers run.
   do {
-    const Time start = now();
-    const int64_t micros = std::min<Duration>(std::max(deadline, start) - start, 1h).count();
+    start = now();
+    sleep = std::min<Duration>(std::max(deadline, start) - start, 1h);
+    const int64_t micros = sleep.count();
     const __kernel_timespec timeout{micros / 1'000'000, micros % 1'000'000 * 1000};
     // musl has no wrapper for it.
     count = syscall(SYS_epoll_pwait2, epoll_.get(), events_.data(), events_.size(), &timeout, nullptr, 0);
   } while (count < 0 && errno == EINTR);
   ready_ = check(count, "cannot wait for input");
+  // The clock is not read again, since the process may have been paused since the kernel last looked.
+  if (ready_ < events_.size()) unread_since_ = ready_ == 0 ? start + sleep : start;
 }
 
 void EventLoop::run_handlers() {

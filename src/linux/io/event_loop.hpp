@@ -24,6 +24,10 @@ class EventLoop {
   void wait(Time deadline);
   // Those for which the last wait found input.
   void run_handlers();
+  // After the handlers, all input from before this has been read.
+  Time unread_since() const { return unread_since_; }
+  // For a handler that has left some.
+  void note_unread(Time since) { unread_since_ = std::min(unread_since_, since); }
 
  private:
   void control(int operation, const Fd& fd, uint32_t events);
@@ -31,6 +35,7 @@ class EventLoop {
   Fd epoll_;
   std::array<epoll_event, 64> events_{};
   size_t ready_ = 0;
+  Time unread_since_;
   std::map<int, Handler> handlers_;
 };
 

@@ -1,9 +1,11 @@
 #include <gtest/gtest.h>
 
+#include <map>
 #include <memory>
 
 #include "base/address.hpp"
 #include "base/bytes.hpp"
+#include "base/random.hpp"
 #include "base/round_trip.hpp"
 #include "base/timer.hpp"
 #include "base/token_bucket.hpp"
@@ -64,6 +66,46 @@ TEST(Timer, RunsInOrderAndEndsWithItsOwner) {
   timers.run(Time{} + 2s);
   EXPECT_EQ(ran, "13");
   EXPECT_EQ(timers.next(), kNever);
+}
+
+TEST(Timer, KeepsItsOrderThroughAnySettingAndCancelling) {
+  Timers timers;
+  Random random(1);
+  std::array<Timer, 64> all;
+  std::map<size_t, std::pair<Time, int>> pending;
+  std::vector<std::pair<Time, int>> ran;
+  for (int step = 0; step < 2000; ++step) {
+    const size_t which = random.below(all.size());
+    const std::pair set{Time{} + 1s * random.below(20), step};
+    all.at(which).set(timers, set.first, [&ran, set] { ran.push_back(set); });
+    pending[which] = set;
+    if (step % 3 != 0) continue;
+    const size_t cancelled = random.below(all.size());
+    all.at(cancelled).cancel();
+    pending.erase(cancelled);
+  }
+  std::vector<std::pair<Time, int>> expected;
+  for (const auto& [which, set] : pending) {
+    EXPECT_EQ(all.at(which).due(), set.first);
+    expected.push_back(set);
+  }
+  std::ranges::sort(expected);
+  timers.run(Time{} + 1min);
+  EXPECT_EQ(ran, expected);
+}
+
+TEST(Timer, ASilenceWaitsForTheInputFromBeforeItsDeadline) {
+  Timers timers;
+  std::string ran;
+  Timer silence;
+  Timer plain;
+  silence.set(timers.silences, Time{} + 2s, [&] { ran += "s"; });
+  plain.set(timers, Time{} + 3s, [&] { ran += "p"; });
+  timers.run(Time{} + 9s, Time{} + 1s);
+  EXPECT_EQ(ran, "p");
+  EXPECT_EQ(timers.next(), Time{} + 2s);
+  timers.run(Time{} + 9s, Time{} + 2s);
+  EXPECT_EQ(ran, "ps");
 }
 
 TEST(TokenBucket, AnOverdraftIsPaidBack) {
