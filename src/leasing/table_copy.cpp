@@ -6,6 +6,10 @@ namespace tidemesh::leasing {
 namespace {
 
 constexpr Duration kGather = 250ms;
+// A lease must be on every disk within 5 s of its ACK. This router's clock may be behind its granter's.
+constexpr Duration kSyncedWithin = 4250ms;
+// For records that are late already, as in a merge.
+constexpr Duration kLeastGap = 2s;
 constexpr Duration kLookAgain = 20ms;
 constexpr Duration kRestAfterFailure = 1min;
 // A save that comes while the copy is being synced waits for that. So the copy takes at most one turn of the
@@ -39,7 +43,7 @@ TableCopy::Found TableCopy::read(Ipv4 own_seat, size_t routers) {
   table_.claims().for_each(
       [&](const Claim& record) { recalled += record.recalled() && !record.yields() ? 1 : 0; });
   const size_t shared = take_in(std::exchange(unread_, {})) + take_in(file_->take());
-  write_soon();
+  write_by(context_.now);
   if (8 * recalled < logged) return Found::no_blackout;
   const bool empty = shared == 0 && unpublished_.empty();
   return empty || shared + logged / 8 < logged ? Found::scant : Found::sound;
@@ -47,7 +51,7 @@ TableCopy::Found TableCopy::read(Ipv4 own_seat, size_t routers) {
 
 void TableCopy::write_afresh() {
   must_replace_ = true;
-  if (own_seat_) write_soon();
+  if (own_seat_) write_by(context_.now);
 }
 
 // The lease file names the eras that this one was written in. A copy that no clock can date is therefore from
@@ -99,38 +103,58 @@ void TableCopy::publish_some() {
 void TableCopy::on_claim_merged(const Claim& record) {
   if (!own_seat_) return;
   changed_.set(context_.settings.pool.index(record.address));
-  write_soon();
+  // The stamps of any other record do not say when it was made.
+  if (!record.running() || record.ended()) return write_by(context_.now + kLeastGap);
+  const Time made = std::min(context_.now, table_.clock().time_of(record.renewed));
+  write_by(made + kSyncedWithin - store_.least_sync_time());
+}
+
+bool TableCopy::keeps(Ipv4 address) const {
+  const uint32_t index = context_.settings.pool.index(address);
+  if (!own_seat_ || must_replace_ || changed_[index] || table_.claims().size() > kMaxCopiedRecords)
+    return false;
+  const TableFile::State state = file_->state();
+  return state == TableFile::State::sound ||
+         (state == TableFile::State::busy && !replacing_ && !std::ranges::binary_search(appended_, index));
 }
 
 void TableCopy::on_router_lost() {
-  if (changed_.any() && write_timer_.due() != kNever &&
-      pages_.available(context_.now) >= 1 - kPagesOnCredit && file_->state() == TableFile::State::sound)
-    context_.after(write_timer_, 0s, [this] { write(); });
+  if (changed_.none() || write_timer_.due() == kNever ||
+      pages_.available(context_.now) < 1 - kPagesOnCredit || file_->state() == TableFile::State::spoilt)
+    return;
+  router_lost_ = true;
+  context_.after(write_timer_, 0s, [this] { write(); });
 }
 
-void TableCopy::write_soon() {
-  if (write_timer_.due() != kNever) return;
+void TableCopy::write_by(Time deadline) {
   // The first change after a quiet spell waits for no others.
   const bool rested =
       pages_.available(context_.now) >= pages_.burst() && file_->state() != TableFile::State::busy;
-  const Time due = std::max(context_.now + (rested ? 0s : kGather), pages_.ready_at(context_.now, 1));
-  write_timer_.set(context_.timers, due, [this] { write(); });
+  const Time wanted = std::min(pages_.ready_at(context_.now, 1), std::max(deadline, last_write_ + kLeastGap));
+  const Time due = std::max(context_.now + (rested ? 0s : kGather), wanted);
+  if (due < write_timer_.due() && context_.now >= resting_until_)
+    write_timer_.set(context_.timers, due, [this] { write(); });
 }
 
 void TableCopy::write() {
   const TableFile::State state = file_->state();
-  if (state == TableFile::State::busy) return write_soon();
-  if (store_.busy() || context_.now < last_write_ + kTurns * store_.least_sync_time())
+  if (state == TableFile::State::busy || store_.busy() ||
+      (!router_lost_ && context_.now < last_write_ + kTurns * store_.least_sync_time()))
     return context_.after(write_timer_, std::max(kLookAgain, store_.least_sync_time() / 4),
                           [this] { write(); });
+  const bool on_credit = std::exchange(router_lost_, false);
   const Buffer found = file_->take();
   take_in(found);
-  if (state == TableFile::State::spoilt && !std::exchange(must_replace_, true) && found.empty())
-    return context_.after(write_timer_, kRestAfterFailure, [this] { write(); });
+  if (state == TableFile::State::spoilt && !std::exchange(must_replace_, true) && found.empty()) {
+    resting_until_ = context_.now + kRestAfterFailure;
+    return write_timer_.set(context_.timers, resting_until_, [this] { write(); });
+  }
   const size_t needed = std::min(table_.claims().size(), kMaxCopiedRecords);
   if (must_replace_ ? needed == 0 : changed_.none()) return;
   const bool replace = std::exchange(must_replace_, false) || written_ > 2 * needed + kSlackRecords;
 
+  replacing_ = replace;
+  appended_ = std::vector<uint32_t>();
   Writer file;
   std::vector<Claim> records;
   const auto add = [&](const Claim& record) {
@@ -147,17 +171,20 @@ void TableCopy::write() {
     table_.claims().for_each(
         [&](const Claim& record) { changed_.set(context_.settings.pool.index(record.address)); });
   }
-  for (size_t index = changed_.find_first(); index != Addresses::npos; index = changed_.find_next(index))
+  for (size_t index = changed_.find_first(); index != Addresses::npos; index = changed_.find_next(index)) {
     std::ranges::for_each(table_.claims().at(context_.settings.pool.at(index)), add);
+    if (!replace) appended_.push_back(index);
+  }
   changed_.reset();
   write_copies(file, records, context_, table_.clock());
   write_newest(file, newest_);
 
   store_.note_eras();
   file_->write(file.bytes(), replace);
-  pages_.spend(context_.now, 1);
+  pages_.spend(context_.now, on_credit ? 1 : std::clamp(pages_.available(context_.now), 0.0, 1.0));
   last_write_ = context_.now;
-  write_soon();
+  // To see how it went.
+  write_by(context_.now + kSyncedWithin);
 }
 
 }  // namespace tidemesh::leasing

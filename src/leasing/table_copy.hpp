@@ -24,6 +24,8 @@ class TableCopy {
   bool holds_more() const { return !unread_.empty() || publish_timer_.due() != kNever; }
   // The latest stamp of any record that it has been given.
   table::Stamp newest() const { return newest_; }
+  // All that the table has on the address is synced.
+  bool keeps(Ipv4 address) const;
   // The disk may be another.
   void write_afresh();
   void on_claim_merged(const Claim& record);
@@ -36,7 +38,7 @@ class TableCopy {
   // Gives the number of records that the table had.
   size_t take_in(Bytes file);
   void publish_some();
-  void write_soon();
+  void write_by(Time deadline);
   void write();
 
   Context& context_;
@@ -51,11 +53,14 @@ class TableCopy {
   size_t written_ = 0;  // records in the file
   size_t published_at_once_ = 0;
   bool must_replace_ = true;
-  // Each write costs a page of flash. At the slowest, a lease is here within the 5 s that it has to be known
-  // in.
-  TokenBucket pages_{0.5, 8};
+  // Each write costs a page of flash. While these last, none waits for its deadline.
+  TokenBucket pages_{0.2, 8};
+  bool router_lost_ = false;        // since the last write
+  bool replacing_ = false;          // in the last write
+  std::vector<uint32_t> appended_;  // or else these addresses of the pool, in order
   Time last_write_ = Time::min();
-  std::deque<Claim> unpublished_;  // from the file, and in no log; at most as many as a file has
+  Time resting_until_ = Time::min();  // after a failure
+  std::deque<Claim> unpublished_;     // from the file, and in no log; at most as many as a file has
   Timer write_timer_;
   Timer publish_timer_;
 };

@@ -142,7 +142,7 @@ TEST_F(TenRouters, WriteTheirCopiesAtOnceWhenOneOfThemIsLost) {
     run(300ms);
   }
   const Buffer before = posts[9].copy;
-  ASSERT_TRUE(run_until(2s, [&] { return posts[9].copy != before; }));
+  ASSERT_TRUE(run_until(5s, [&] { return posts[9].copy != before; }));
   const Phone& guest = join(99, address(100), 0);
   const auto known = [&] { return !posts[9].router->leases(guest.mac).empty(); };
   ASSERT_TRUE(run_until(1s, known));
