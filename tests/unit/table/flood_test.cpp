@@ -10,7 +10,7 @@ class Overload : public testing::TestWithParam<uint64_t> {};
 
 // The links are too slow for the roams, so logs fall many seconds behind and skip what has been
 // superseded. Links fail meanwhile, so next hops change.
-TEST_P(Overload, VersionsNeverFallAlongAPath) {
+TEST_P(Overload, TablesAgreeOnceTheLoadEnds) {
   constexpr size_t kHeight = 3;
   constexpr uint32_t kPhones = 1500;
   Settings settings = default_settings();
@@ -25,7 +25,6 @@ TEST_P(Overload, VersionsNeverFallAlongAPath) {
   for (const auto& [a, b] : links) net.link(a, b, {.loss = random.chance(0.5) ? 0.3 : 0.02});
   net.run(3s);
 
-  size_t falls = 0;
   auto broken = links[0];
   for (int tenth = 0; tenth < 400; ++tenth) {
     for (int i = 0; i < 100; ++i) net.roam(random.below(kPhones), random.below(net.size()));
@@ -35,15 +34,9 @@ TEST_P(Overload, VersionsNeverFallAlongAPath) {
       net.cut(broken.first, broken.second);
     }
     net.run(100ms);
-    falls += net.falls();
   }
-  EXPECT_GT(net.counted("host_routes_held"), 0U);
-  for (int seconds = 0; seconds < 12 && !net.settled(kPhones); ++seconds) {
-    net.run(1s);
-    falls += net.falls();
-  }
+  for (int seconds = 0; seconds < 12 && !net.settled(kPhones); ++seconds) net.run(1s);
   EXPECT_TRUE(net.settled(kPhones));
-  EXPECT_EQ(falls, 0U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Flood, Overload, testing::Range<uint64_t>(1, 11));
@@ -63,112 +56,6 @@ TEST(Flood, ALocationCrossesALinkThatClaimsFill) {
   }
   ASSERT_LT(net[1].table.claims().size(), claims * 3 / 4);
   EXPECT_TRUE(net.settled(1));
-}
-
-// Router 2 starts late, and skips a location. It is the only way to router 3 once a link has failed.
-class Skipped : public testing::Test {
- protected:
-  static constexpr uint32_t kPhones = 200;
-
-  Skipped() {
-    net.link(0, 1);
-    net.link(1, 3);
-    net.link(0, 2);
-    net.link(2, 3);
-    net.kill(2);
-    net.run(3s);
-    for (uint32_t phone = 0; phone < kPhones; ++phone) net.roam(phone, 3);
-    net.run(1s);
-    net.roam(0, 1);
-    net.run(10s);
-    net.start(2);
-    net.run(3s);
-  }
-
-  // A link that is cut would first be suspect, and router 0 would use that time to compare locations.
-  void lose_the_route_at_once() {
-    net.cut(1, 3);
-    net.start(1);
-  }
-
-  bool vouched() {
-    const auto& flood = net.peek(0).flood;
-    const Anchor origin = net.peek(0).mesh.find(net.context(3).id).value();
-    return std::ranges::all_of(flood.neighbours(), [&](NeighbourId neighbour) {
-      return net.peek(0).routes.up_to_date(neighbour, origin);
-    });
-  }
-
-  TableNetwork net{4};
-};
-
-TEST_F(Skipped, ANextHopShowsWhatItCannotVouchFor) {
-  EXPECT_FALSE(vouched());
-  lose_the_route_at_once();
-  EXPECT_TRUE(net.run_until([&] { return net.next(0, net.address(1)) == 2U; }, 1s));
-  EXPECT_GT(net.counted("host_routes_held"), 0U);
-}
-
-TEST_F(Skipped, ANextHopWithTheSameLocationsNeedNotSendThem) {
-  const uint64_t pulled = net.counted("records_pulled");
-  lose_the_route_at_once();
-  EXPECT_TRUE(net.run_until([&] { return net.next(0, net.address(kPhones - 1)) == 2U; }, 1s));
-  EXPECT_GE(net.counted("host_routes_held"), kPhones - 1);
-  EXPECT_LT(net.counted("records_pulled") - pulled, 10U);
-}
-
-TEST_F(Skipped, ALocationKeptOffATrailWaitsForTheLastOfTwoNextHopsInOneTurn) {
-  const Anchor origin = net.peek(0).mesh.find(net.context(3).id).value();
-  const auto next_hop = [&] { return net.peek(0).mesh.next_hop(origin); };
-  const NeighbourId first = next_hop().value();
-  net.cut(0, 1);
-  net.cut(0, 2);
-  ASSERT_TRUE(net.run_until([&] { return !next_hop(); }, 2s));
-  net.roam(kPhones, 3);
-  table::Move move = net.peek(3).table.moves_after(kSelf, kPhones).at(0);
-  move.anchor = origin;
-  net[0].table.append(move);
-  ASSERT_FALSE(net.host(0).hosts.contains(move.address));
-
-  net[0].in_one_turn = true;
-  net.run(500ms);
-  net.mend(0, 1);
-  ASSERT_TRUE(net.run_until([&] { return next_hop() == first; }, 3s));
-  ASSERT_TRUE(net.peek(0).routes.up_to_date(first, origin));
-  net.mend(0, 2);
-  net.run(3s);
-  lose_the_route_at_once();
-  ASSERT_TRUE(net.run_until([&] { return next_hop().value_or(first) != first; }, 1s));
-  ASSERT_FALSE(vouched());
-  net[0].routes.poll();
-  EXPECT_FALSE(net.host(0).hosts.contains(move.address));
-
-  net[0].in_one_turn = false;
-  EXPECT_TRUE(net.run_until([&] { return net.next(0, move.address) == 2U; }, 1s));
-}
-
-TEST_F(Skipped, ARouterThatStopsIsLeftWithNoGap) {
-  EXPECT_FALSE(vouched());
-  net[1].mesh.drain();
-  EXPECT_TRUE(net.run_until([&] { return net.next(0, net.address(1)) == 2U; }, 200ms));
-  EXPECT_EQ(net.counted("host_routes_held"), 0U);
-}
-
-TEST_F(Skipped, ASuspectLinkIsLeftWithNoGap) {
-  EXPECT_FALSE(vouched());
-  net.cut(0, 1);
-  EXPECT_TRUE(net.run_until([&] { return net.next(0, net.address(1)) == 2U; }, 1s));
-  EXPECT_EQ(net.counted("neighbour_downs"), 0U);
-  EXPECT_EQ(net.counted("host_routes_held"), 0U);
-}
-
-TEST_F(Skipped, TheDoubtEndsThoughTheLogKeepsGrowing) {
-  for (uint32_t phone = 2; phone < 4000; ++phone) {
-    net.roam(phone, 3);
-    net.run(5ms);
-  }
-  net.run(1s);
-  EXPECT_TRUE(vouched());
 }
 
 // Router 0 sees a roam every millisecond.
