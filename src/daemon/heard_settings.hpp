@@ -1,5 +1,6 @@
 #pragma once
 
+#include "commands/json.hpp"
 #include "linux/io/disk.hpp"
 #include "records/district_settings.hpp"
 
@@ -15,6 +16,8 @@ class HeardSettings {
   // Says whether later ones have come.
   bool poll(const records::RecordSet& records);
   const records::DistrictSettings& latest() const { return latest_; }
+
+  std::function<Json()> status;  // the daemon's
 
  private:
   os::Disk& disk_;
