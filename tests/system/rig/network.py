@@ -105,10 +105,14 @@ class Network:
         address = ["address", a_mac] if a_mac else []
         subprocess.run(["ip", "link", "add", "name", a_interface, *address, "netns", str(a.pid), "type", "veth",
                         "peer", "name", b_interface, "netns", str(b.pid)], check=True)
-        for node, interface in [(a, a_interface), (b, b_interface)]:
+        ends = [(a, a_interface), (b, b_interface)]
+        for node, interface in ends:
             # Without offloads, frames have real checksums and real sizes, and are lost one at a time.
             node.run(f"ethtool --offload {interface} tx off tso off gso off")
             node.run(f"ip link set dev {interface} up")
+        # Frames are dropped until the kernel acts on the carrier, from a queue that all namespaces share.
+        wait_for(f"{a_interface} to carry frames",
+                 lambda: all("state UP" in node.run(f"ip link show dev {name}") for node, name in ends))
         return Link(a, a_interface, b, b_interface)
 
     def move(self, interface: str, source: Node, target: Node) -> None:
