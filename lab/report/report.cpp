@@ -6,6 +6,7 @@
 #include <cstring>
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <numeric>
 
 #include "html/page.hpp"
 #include "report/history.hpp"
@@ -136,6 +137,20 @@ void add_figures(Json& report, const Scenario& scenario, const Verdict& verdict)
   report["seen"] = verdict.seen;
 }
 
+Json json_of(const std::vector<Work>& work) {
+  Json json;
+  for (size_t effort = 0; effort < kEffortNames.size() && !work.empty(); ++effort) {
+    std::vector<uint64_t> counts;
+    for (const Work& second : work) counts.push_back(second.counts[effort]);
+    const auto worst = std::ranges::max_element(counts);
+    json[std::string(kEffortNames[effort])] = {{"total", std::reduce(counts.begin(), counts.end())},
+                                               {"worst", *worst},
+                                               {"worst_t", worst - counts.begin()},
+                                               {"by_second", counts}};
+  }
+  return json;
+}
+
 void write_history(std::ostream& out, const Scenario& scenario, const Record& record) {
   for (const Sight& sight : record.sights) {
     if (sight.saw <= Saw::reached) out << history_line(scenario, sight);
@@ -175,6 +190,7 @@ Json report_of(const Scenario& scenario, const Record& record, const Verdict& ve
   }
   add_figures(report, scenario, verdict);
   report["self_timed_ms"] = self_timed(scenario, record, verdict.service.all_handover);
+  report["work"] = json_of(record.work);
   report["lightly_probed_roams"] = record.lightly_probed;
   report["address_sample"] = record.sample;
   if (record.lag) report["lag"] = {{"p99_ms", to_ms(record.lag->p99)}, {"max_ms", to_ms(record.lag->max)}};

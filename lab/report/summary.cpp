@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <numeric>
 
 #include "report/report.hpp"
 #include "scenario/words.hpp"
@@ -178,6 +179,21 @@ void print_costs(std::ostream& out, const Scenario& scenario, const Verdict& ver
   if (verdict.disk_mb_per_day) megabytes("flash a day, mean", verdict.disk_mb_per_day->mean, 25);
 }
 
+void print_work(std::ostream& out, const std::vector<Work>& work) {
+  if (work.empty()) return;
+  constexpr auto kRow = "{:<20}{:>14}{:>16}{:>14}  {}\n";
+  out << '\n';
+  fmt::print(out, kRow, "Work of all routers", "In all", "Median second", "Worst second", "From");
+  for (size_t effort = 0; effort < kEffortNames.size(); ++effort) {
+    std::vector<uint64_t> counts;
+    for (const Work& second : work) counts.push_back(second.counts[effort]);
+    const auto worst = std::ranges::max_element(counts) - counts.begin();
+    std::ranges::sort(counts);
+    fmt::print(out, kRow, kEffortNames[effort], std::reduce(counts.begin(), counts.end()),
+               counts[counts.size() / 2], counts.back(), fmt::format("{} s", worst));
+  }
+}
+
 void print_violations(std::ostream& out, const Verdict& verdict) {
   std::array<size_t, kCheckNames.size()> shown{};
   for (const Violation& violation : verdict.violations) {
@@ -207,6 +223,7 @@ void print_summary(std::ostream& out, const Scenario& scenario, const Record& re
   print_times(out, scenario, verdict);
   print_service(out, verdict.service);
   print_costs(out, scenario, verdict);
+  print_work(out, record.work);
   out << '\n';
   if (const auto& span = record.span) {
     fmt::print(out, "{} machines, {} apart there and back, with clocks within {}. ", span->machines,

@@ -48,7 +48,10 @@ class Kernel final : public os::Hub {
 
   void receive(Port port, Bytes frame);
   // As from a packet socket.
-  void send(Interface interface, Bytes frame) { leave(interface, Frame(frame)); }
+  void send(Interface interface, Bytes frame) {
+    const Meter aside(nullptr);
+    leave(interface, Frame(frame));
+  }
   void send(Bytes frame) override { send(kHubIndex, frame); }
   // What a border's daemon does every few seconds.
   void sweep_bindings();

@@ -24,6 +24,8 @@ class Machine : Host, Kernel::Outside {
   Resources resources() const {
     return {.busy_share = busy_share_, .synced_pages = pages_at_end_ - pages_at_begin_};
   }
+  // For each second from time 0.
+  const std::vector<Work>& work() const { return work_; }
   // Empty unless the daemon has thrown an exception.
   const std::string& crash() const { return crash_; }
 
@@ -42,7 +44,7 @@ class Machine : Host, Kernel::Outside {
   ExitTables& exit_tables() override { return kernel_.newest().exits(); }
   void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) override;
   void send_access(Bytes frame) override { send(Port::access, frame); }
-  void deauthenticate(Mac phone) override { world_.deauthenticate(now_, index_, phone); }
+  void deauthenticate(Mac phone) override;
   size_t replay(const Departure& departure, const NextHop& via) override;
   void expect_replay(Ipv4 address) override { maps().expect_replay(settings_.pool.index(address)); }
   std::optional<Time> last_heard(Ipv4 address) override {
@@ -81,6 +83,8 @@ class Machine : Host, Kernel::Outside {
   template <class Inputs>
   void run(const Inputs& inputs);
   void arm();
+  // Null in the warm-up.
+  Work* work_now();
 
   World& world_;
   const RouterIndex index_;
@@ -111,7 +115,8 @@ class Machine : Host, Kernel::Outside {
   Time last_run_;
   Time poll_at_ = kNever;
   Time armed_ = kNever;
-  Time began_;
+  Time began_ = kNever;
+  std::vector<Work> work_;
   Time scenario_end_ = kNever;
   std::optional<double> busy_share_;
   uint64_t hints_made_wrong_ = 0;

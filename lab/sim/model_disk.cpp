@@ -2,6 +2,8 @@
 
 #include <cassert>
 
+#include "sim/meter.hpp"
+
 namespace tidemesh::lab {
 namespace {
 
@@ -12,6 +14,8 @@ constexpr Duration kPerPage = 500us;
 
 Time ModelDisk::begin_write(Time now, Bytes bytes, bool replace) {
   assert(synced_at_ == kNever);
+  Meter::count(Effort::syncs);
+  const Meter aside(nullptr);
   write_ = Buffer(bytes.begin(), bytes.end());
   replace_ = replace;
   synced_at_ = now + random_.between(2ms, 8ms) + kPerPage * static_cast<int64_t>(bytes.size() / kPage);
@@ -19,6 +23,7 @@ Time ModelDisk::begin_write(Time now, Bytes bytes, bool replace) {
 }
 
 std::string_view ModelDisk::finish_write() {
+  const Meter aside(nullptr);
   synced_at_ = kNever;
   if (health_ == Disk::read_only) return "Read-only file system";
   if (health_ == Disk::full) {

@@ -47,11 +47,13 @@ class Array final : public ModelMap {
   }
   int remove(const void* /*key*/, Retired& /*retired*/) override { return -EINVAL; }
   bool read(const void* key, void* value) override {
+    Meter::count(Effort::map_calls);
     const void* found = look_up(key);
     if (found != nullptr) std::memcpy(value, found, value_size_);
     return found != nullptr;
   }
   bool next_key(const void* last, void* key) override {
+    Meter::count(Effort::map_calls);
     const uint32_t next = last != nullptr && word_at(last) < entries_ ? word_at(last) + 1 : 0;
     std::memcpy(key, &next, sizeof next);
     return next < entries_;
@@ -109,12 +111,14 @@ class Hash : public ModelMap {
   }
 
   bool read(const void* key, void* value) override {
+    Meter::count(Effort::map_calls);
     const Buffer* entry = find(key);
     if (entry != nullptr) std::memcpy(value, entry->data(), shape_.value_size);
     return entry != nullptr;
   }
 
   bool next_key(const void* last, void* key) override {
+    Meter::count(Effort::map_calls);
     const auto found = last != nullptr ? index_.find(view_of(last)) : index_.end();
     const auto next = found != index_.end() ? std::next(found->second) : entries_.begin();
     if (next != entries_.end()) std::memcpy(key, key_in(*next), shape_.key_size);

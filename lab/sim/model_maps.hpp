@@ -3,6 +3,7 @@
 #include <list>
 
 #include "linux/kernel/maps.hpp"
+#include "sim/meter.hpp"
 
 namespace tidemesh::lab {
 
@@ -31,10 +32,14 @@ class ModelMap : public os::Map {
   virtual int remove(const void* key, Retired& retired) = 0;
 
   int put(const void* key, const void* value, uint64_t flags) final {
+    Meter::count(Effort::map_calls);
+    const Meter aside(nullptr);
     Retired retired;
     return update(key, value, flags, retired);
   }
   bool erase(const void* key) final {
+    Meter::count(Effort::map_calls);
+    const Meter aside(nullptr);
     Retired retired;
     return remove(key, retired) == 0;
   }

@@ -7,6 +7,7 @@
 #include "core/event.hpp"
 #include "core/views.hpp"
 #include "scenario/scenario.hpp"
+#include "world/work.hpp"
 
 // All that was observed in a run. Times count from the end of the warm-up, so the warm-up's are negative, and
 // the tail's are beyond Scenario::length. In the tail phones stand still, but renew, and probing goes on.
@@ -256,6 +257,7 @@ struct Record {
   std::vector<Resources> resources;           // one for each router, or none
   // With a shared channel: by router and second, the microseconds for which control frames took its air.
   std::vector<std::vector<uint32_t>> air;
+  std::vector<Work> work;  // of all simulated routers, for each second from time 0
   std::optional<Lag> lag;
   std::optional<Span> span;
   Survival survival;

@@ -31,6 +31,7 @@ std::vector<std::string> lines_of(const Record& record) {
   for (const auto& link : record.links) {
     for (const LinkUse& use : link) add("link", fmt::to_string(fmt::join(use.control_bytes, " ")));
   }
+  for (const Work& work : record.work) add("work", work[Effort::wake_ups], work[Effort::bytes_heard]);
   return lines;
 }
 
