@@ -10,6 +10,10 @@ namespace {
 
 constexpr Duration kSyncTime = 5ms;  // the mean of the simulator's
 constexpr Duration kRestartLook = 2ms;
+// Caretakers take turns to look at their daemons, so as not to hold a core together.
+constexpr Duration kLook = 500ms;
+constexpr Duration kLookSpacing = 1ms;
+constexpr uint32_t kLookTurns = 53;
 constexpr size_t kLogTail = 2000;
 
 }  // namespace
@@ -58,19 +62,22 @@ void Caretaker::on_board(std::function<void(Board&)> job) {
   });
 }
 
-void Caretaker::begin() {
-  post([this] {
+void Caretaker::begin(Time origin) {
+  post([this, origin] {
     flash_.remember();
     count_usage();
     usage_ = {};
     pages_before_ = flash_.pages_synced();
-    began_ = monotonic_now();
+    began_ = origin;
+    waited_before_ = span_before_ = {};
   });
 }
 
 void Caretaker::finish(bool dump) {
   post([this, dump] {
     count_usage();
+    note_peak();
+    hear_all();
     finished_ = true;
     const uint64_t kernel =
         (board_ ? board_->network.table_bytes() : 0) + (process_ ? process_->bpf_bytes() : 0);
@@ -83,7 +90,9 @@ void Caretaker::finish(bool dump) {
       usage_.resources.busy_share = *busy / 1.0s / seconds;
     try {
       if (auto table = dump && process_ ? daemon_->dump() : std::nullopt) {
-        report_news_in_dump();
+        // A dump comes up to seconds after the end, and phones go on renewing. All that it shows must be on
+        // record.
+        hear_all();
         listener_.dumped(std::move(*table));
       }
     } catch (const std::runtime_error& error) {
@@ -93,14 +102,22 @@ void Caretaker::finish(bool dump) {
   });
 }
 
-// A dump comes up to seconds after the end, and phones go on renewing. Whatever it shows must be on record.
-void Caretaker::report_news_in_dump() {
-  const Daemon::Report of_addresses = [this](Time when, const Event& event) {
-    if (event.address != Ipv4{}) listener_.report(when, event);
-  };
+// The dumps load the machine, so what a daemon says of its neighbours after the end is not of the scenario's
+// making.
+Daemon::Wait Caretaker::listen() {
+  std::vector<Heard> heard;
+  const Daemon::Wait wait = daemon_->listen(*process_, [&](Time when, const Event& event) {
+    if (!finished_ || event.address != Ipv4{}) heard.push_back({when, event, std::string(event.detail)});
+  });
+  if (!heard.empty()) listener_.heard(std::move(heard));
+  return wait;
+}
+
+void Caretaker::hear_all() {
+  if (!process_) return;
   pollfd unread{.events = POLLIN};
   do {
-    unread.fd = daemon_->listen(*process_, of_addresses).fd;
+    unread.fd = listen().fd;
   } while (poll(&unread, 1, 0) > 0);
 }
 
@@ -128,19 +145,23 @@ void Caretaker::run() {
 }
 
 void Caretaker::wait_for_work() {
-  // The dumps load the machine, so what a daemon says after the end is not of the scenario's making.
-  const Daemon::Wait wait =
-      process_ && !finished_ ? daemon_->listen(*process_, listener_.report) : Daemon::Wait{};
+  const Daemon::Wait wait = process_ && !finished_ ? listen() : Daemon::Wait{};
   if (usher_ != nullptr && process_ && !daemon_->loading() && !std::exchange(loaded_, true)) {
     turn_to_start_ = {};
     process_->favour_helpers();
   }
   const int16_t serves = flash_.hung() ? 0 : POLLIN;
-  std::array<pollfd, 3> fds{{{doorbell_.get(), POLLIN}, {syncs_.get(), serves}, {wait.fd, POLLIN}}};
-  poll(fds.data(), fds.size(),
-       static_cast<int>((restarting_ || start_at_ != kNever ? kRestartLook : wait.limit) / 1ms));
+  // Events carry their own times, and from time 0 they are only recorded. So on a full machine they wake
+  // nobody.
+  const int16_t hears = usher_ != nullptr && began_ != Time{} && wait.can_wait ? 0 : POLLIN;
+  std::array<pollfd, 3> fds{{{doorbell_.get(), POLLIN}, {syncs_.get(), serves}, {wait.fd, hears}}};
+  const Time look = next_look();
+  const Duration limit = std::clamp<Duration>(look - monotonic_now(), 0s,
+                                              restarting_ || start_at_ != kNever ? kRestartLook : wait.limit);
+  poll(fds.data(), fds.size(), static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(limit).count()));
 
-  if (monotonic_now() - counted_at_ >= 1s) count_usage();
+  if (monotonic_now() >= look) count_usage();
+  if (restarting_) note_peak();
   if ((fds[1].revents & POLLIN) != 0) flash_.serve_sync(syncs_.get(), site_.real_syncs ? 0ms : kSyncTime);
   if ((fds[1].revents & POLLHUP) != 0) syncs_ = {};
   if (const auto ending = process_ && (wait.fd < 0 || !syncs_) ? process_->ending() : std::nullopt)
@@ -148,6 +169,12 @@ void Caretaker::wait_for_work() {
   if (start_at_ <= monotonic_now() && !paused_) start(Disk::kept);
   if (eventfd_t rings = 0; fds[0].revents != 0 && eventfd_read(doorbell_.get(), &rings) == 0)
     chores_.run_jobs();
+}
+
+Time Caretaker::next_look() const {
+  if (!process_ || finished_ || began_ == Time{}) return kNever;
+  const Time first = began_ + kLookSpacing * (site_.router % kLookTurns);
+  return first + kLook * (std::max<Duration>(counted_at_ - first, 0s) / kLook + 1);
 }
 
 void Caretaker::carry_out(const Step& step) {
@@ -208,6 +235,7 @@ void Caretaker::ask_to_stop() {
   paused_ = false;
   if (!process_) return;
   restarting_ = true;
+  note_peak();
   process_->signal(SIGTERM);
   process_->signal(SIGCONT);
 }
@@ -226,11 +254,13 @@ void Caretaker::kill() {
   start_at_ = kNever;
   if (!process_) return;
   count_usage();
+  note_peak();
   process_->signal(SIGKILL);
-  daemon_->listen(*process_, listener_.report);
+  hear_all();
   reap();
   syncs_ = {};
   counted_ = {};
+  waited_before_ = span_before_ = {};
   counted_instructions_ = 0;
 }
 
@@ -245,19 +275,31 @@ void Caretaker::count_usage() {
   if (!process_ || finished_) return;
   const CpuUse now = process_->cpu_use();
   const CpuUse added = now - counted_;
-  const Duration span = std::max<Duration>(1s, monotonic_now() - counted_at_);
+  const Time at = monotonic_now();
+  const Duration span = at - counted_at_;
   usage_.cpu += added;
+  if (began_ != Time{}) {
+    const size_t second = std::max<Duration>(at - span / 2 - began_, 0s) / 1s;
+    usage_.seconds.resize(std::max(usage_.seconds.size(), second + 1));
+    usage_.seconds[second] += added;
+  }
   if (const auto count = instructions_.value().count())
     usage_.instructions =
         usage_.instructions.value_or(0) + *count - std::exchange(counted_instructions_, *count);
-  counted_at_ = monotonic_now();
-  if (const Duration waited = added.waiting * Duration(1s).count() / span.count();
-      waited > usage_.starvation) {
-    usage_.starvation = waited;
-    usage_.starved_at = counted_at_ - began_;
-  }
+  counted_at_ = at;
   counted_ = now;
-  peak_resident_ = std::max(peak_resident_, process_->peak_resident_bytes());
+  // Two looks make a second.
+  const Duration both = std::max<Duration>(1s, span + std::exchange(span_before_, span));
+  const Duration waited =
+      (added.waiting + std::exchange(waited_before_, added.waiting)) * Duration(1s).count() / both.count();
+  if (waited <= usage_.starvation) return;
+  usage_.starvation = waited;
+  usage_.starved_at = at - began_;
+}
+
+// The kernel keeps a process's peak, but not after its end.
+void Caretaker::note_peak() {
+  if (process_ && !finished_) peak_resident_ = std::max(peak_resident_, process_->peak_resident_bytes());
 }
 
 void Caretaker::report_crash(const std::string& how) {

@@ -16,11 +16,16 @@ namespace tidemesh::lab::procs {
 // router. The public methods only post work, and return at once.
 class Caretaker {
  public:
+  struct Heard {
+    Time when;
+    Event event;  // without its detail
+    std::string detail;
+  };
   // Each is called on the caretaker's thread.
   struct Listener {
     // The board of the router's `boot`th power-up, which lasts until the `kill` with power that follows.
     std::function<void(Board&, uint32_t boot)> powered;
-    Daemon::Report report;
+    std::function<void(std::vector<Heard>)> heard;
     std::function<void(TableDump)> dumped;
     std::function<void(std::string how)> crashed;
     std::function<void()> finished;
@@ -30,6 +35,7 @@ class Caretaker {
   struct Usage {
     Resources resources;
     CpuUse cpu;
+    std::vector<CpuUse> seconds;
     std::optional<uint64_t> instructions;
     Duration starvation{};  // the longest that it waited for a processor in one second
     Duration starved_at{};  // the end of that second
@@ -45,7 +51,7 @@ class Caretaker {
   void set_radio(bool up);
   // The job is dropped if the router has no power by then.
   void on_board(std::function<void(Board&)> job);
-  void begin();
+  void begin(Time origin);
   // Takes the last measurements, and then the daemon's table if it is to be dumped.
   void finish(bool dump);
   // Begins what the destructor waits for: the daemon's end, and the board's.
@@ -65,7 +71,10 @@ class Caretaker {
   void kill();
   void reap();
   void count_usage();
-  void report_news_in_dump();
+  Daemon::Wait listen();
+  void hear_all();
+  void note_peak();
+  Time next_look() const;
   void report_crash(const std::string& how);
 
   const Site& site_;
@@ -98,6 +107,8 @@ class Caretaker {
 
   Time began_{};
   Time counted_at_{};
+  Duration waited_before_{};  // in the span that ended then
+  Duration span_before_{};
   uint64_t pages_before_ = 0;
   CpuUse counted_;  // of the present process
   uint64_t counted_instructions_ = 0;

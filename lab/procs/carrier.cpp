@@ -50,11 +50,12 @@ void Carrier::set_measuring(bool measuring) {
 void Carrier::measure_tick(Time woke, Duration late) {
   lag_.tick(late);
   latest_tick_ = std::max(latest_tick_, late);
-  if (woke - second_began_ < 1s) return;
+  if (woke - *world_.origin(shard_) < Seconds(seconds_.size() + 1)) return;
   const Duration used = ticker_.cpu_used();
-  seconds_.push_back({.late = std::exchange(latest_tick_, {}),
-                      .busy = 1.0 * (used - cpu_before_second_) / (woke - second_began_),
-                      .ended = woke - *world_.origin(shard_)});
+  seconds_.push_back(
+      {.late = std::exchange(latest_tick_, {}),
+       .busy = 1.0 * (used - cpu_before_second_) / std::max<Duration>(woke - second_began_, 1us),
+       .ended = woke - *world_.origin(shard_)});
   second_began_ = woke;
   cpu_before_second_ = used;
 }

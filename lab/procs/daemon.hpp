@@ -17,6 +17,7 @@ class Daemon {
   struct Wait {
     int fd = -1;
     Duration limit = 1s;
+    bool can_wait = false;  // it says so little that its socket has room for a second more
   };
 
   virtual ~Daemon() = default;

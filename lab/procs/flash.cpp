@@ -35,6 +35,13 @@ void damage(std::string& file, Disk disk, std::mt19937_64& random) {
     file[at] = static_cast<char>(~file[at]);
 }
 
+bool only_appends(uint32_t process, int descriptor) {
+  constexpr std::string_view kKey = "flags:";
+  const std::string info = read_file(fmt::format("/proc/{}/fdinfo/{}", process, descriptor));
+  const size_t at = info.find(kKey);
+  return at != std::string::npos && (std::strtoul(&info[at + kKey.size()], nullptr, 8) & O_APPEND) != 0;
+}
+
 void really_sync(const fs::path& path) {
   must(fsync(Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC)).get()), "sync " + path.native());
 }
@@ -63,12 +70,13 @@ void Flash::serve_sync(int syncs, Duration takes) {
   if (ioctl(syncs, SECCOMP_IOCTL_NOTIF_RECV, &call) < 0) return;  // a signal took the caller away
   sleep_until(monotonic_now() + takes);
   seccomp_notif_resp answer{.id = call.id};
-  answer.error = -sync(fmt::format("/proc/{}/fd/{}", call.pid, static_cast<int>(call.data.args[0])));
+  answer.error = -sync(fmt::format("/proc/{}/fd/{}", call.pid, static_cast<int>(call.data.args[0])),
+                       only_appends(call.pid, static_cast<int>(call.data.args[0])));
   if (real_syncs_ && answer.error == 0) answer.flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE;
   ioctl(syncs, SECCOMP_IOCTL_NOTIF_SEND, &answer);
 }
 
-int Flash::sync(const fs::path& file) {
+int Flash::sync(const fs::path& file, bool appended) {
   const std::lock_guard lock(mutex_);
   struct stat status {};
   if (!powered_ || stat(file.c_str(), &status) < 0) return EIO;
@@ -81,12 +89,15 @@ int Flash::sync(const fs::path& file) {
     sync_folder();
     return 0;
   }
-  std::string now = read_file(file);
+  // A log is long, and is read only from its last whole page, if that has not changed.
+  std::string& synced = contents_[status.st_ino];
+  size_t from = appended ? std::max<size_t>(synced.size() / kPage, 1) * kPage - kPage : 0;
+  std::string now = read_file(file, from);
+  if (from != 0 && !now.starts_with(std::string_view(synced).substr(from))) now = read_file(file, from = 0);
   // A daemon that was killed meanwhile has no descriptors left, and what was read is worthless.
   if (stat(file.c_str(), &status) < 0) return EIO;
-  std::string& synced = contents_[status.st_ino];
-  pages_ += changed_pages(synced, now);
-  synced = std::move(now);
+  pages_ += changed_pages(std::string_view(synced).substr(from), now);
+  synced.replace(from, std::string::npos, now);
   return 0;
 }
 

@@ -41,7 +41,7 @@ class Flash {
  private:
   using Files = std::map<std::string, std::string>;
 
-  int sync(const fs::path& file);
+  int sync(const fs::path& file, bool appended);
   void sync_folder();
   Files synced_files() const;
 

@@ -15,7 +15,6 @@
 #include <array>
 #include <csignal>
 #include <cstring>
-#include <sstream>
 
 #include "scenario/scenario.hpp"
 
@@ -148,10 +147,10 @@ CpuUse Process::cpu_use() const {
 CpuUse Process::waits() const {
   std::array<char, 80> text{};
   std::ignore = pread(schedstat_.get(), text.data(), text.size() - 1, 0);
-  int64_t ran_ns = 0;
-  int64_t waited_ns = 0;
-  int64_t turns = 0;
-  std::istringstream(text.data()) >> ran_ns >> waited_ns >> turns;
+  std::array<int64_t, 3> numbers{};
+  char* next = text.data();
+  for (int64_t& number : numbers) number = std::strtoll(next, &next, 10);
+  const auto [ran_ns, waited_ns, turns] = numbers;
   return {.waiting = Duration(waited_ns / 1000), .turns = turns};
 }
 

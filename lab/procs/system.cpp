@@ -78,8 +78,9 @@ Duration cpu_time(clockid_t clock) {
   return Seconds(used.tv_sec) + Duration(used.tv_nsec / 1000);
 }
 
-std::string read_file(const fs::path& path) {
+std::string read_file(const fs::path& path, size_t from) {
   const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (from != 0) lseek(file.get(), static_cast<off_t>(from), SEEK_SET);
   std::string text;
   std::array<char, 16384> block;
   for (ssize_t size = 0; file && (size = read(file.get(), block.data(), block.size())) > 0;) {

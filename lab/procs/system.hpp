@@ -38,7 +38,7 @@ void keep_heap();
 Duration cpu_time(clockid_t clock);
 
 // Empty if the file is missing.
-std::string read_file(const fs::path& path);
+std::string read_file(const fs::path& path, size_t from = 0);
 void write_file(const fs::path& path, std::string_view text);
 // The number after `key` in a file such as /proc/PID/status, or 0.
 uint64_t number_after(std::string_view text, std::string_view key);

@@ -7,12 +7,21 @@
 
 #include "commands/json.hpp"
 #include "procs/daemon.hpp"
+#include "procs/event_line.hpp"
 
 namespace tidemesh::lab::procs {
 namespace {
 
 constexpr int kAnswerLimitMs = 30'000;
 constexpr Duration kEventsBatched = 100ms;
+// A socket holds over ten times as much.
+constexpr size_t kQuietBytes = 16384;
+
+Json parse_answer(std::string_view text) {
+  Json line = Json::parse(text);
+  if (line.contains("error")) throw std::runtime_error("tidemeshd refused a request: " + line.dump());
+  return line;
+}
 
 // One request on a control socket, and the lines that answer it.
 class Conversation {
@@ -24,20 +33,17 @@ class Conversation {
 
   int fd() const { return socket_.get(); }
 
-  // Takes the lines that have come. Gives false once the connection is over.
-  bool read_lines(const std::function<void(Json)>& take) {
+  // Takes the lines that have come, and gives how many bytes were read: nothing once the connection is over.
+  std::optional<size_t> read_lines(const std::function<void(std::string_view)>& take) {
     std::array<char, 65536> block;
     const ssize_t size = read(socket_.get(), block.data(), block.size());
-    if (size <= 0) return size < 0 && errno == EAGAIN;
+    if (size <= 0) return size < 0 && errno == EAGAIN ? std::optional(0) : std::nullopt;
     unread_.append(block.data(), size);
     size_t start = 0;
-    for (size_t end = 0; (end = unread_.find('\n', start)) != std::string::npos; start = end + 1) {
-      Json line = Json::parse(&unread_[start], &unread_[end]);
-      if (line.contains("error")) throw std::runtime_error("tidemeshd refused a request: " + line.dump());
-      take(std::move(line));
-    }
+    for (size_t end = 0; (end = unread_.find('\n', start)) != std::string::npos; start = end + 1)
+      take(std::string_view(unread_).substr(start, end - start));
     unread_.erase(0, start);
-    return true;
+    return size;
   }
 
  private:
@@ -51,23 +57,25 @@ class Tidemeshd : public Daemon {
       : site_(site),
         program_(find_program("tidemeshd")),
         sample_(sample),
-        table_sample_(options.recover.empty() ? sample : 1) {}
+        table_sample_(options.recover.empty() ? sample : 1) {
+    // The lab's radios never relay a station's frames. A daemon looks here unasked, so an older one can run
+    // too.
+    write_file(fs::path(Sandbox::kRoot) / "hostapd-lab.conf", "interface=hostapd\nap_isolate=1\n");
+  }
 
   Command prepare(Board& /*board*/) override {
     monitor_.reset();
     greeted_ = ready_ = false;
     write_file(site_.folder / "key", fmt::format("{:02x}\n", fmt::join(site_.settings.keys.at(0), "")));
     fs::permissions(site_.folder / "key", fs::perms::owner_read);
-    // The lab's radios never relay a station's frames.
-    write_file(site_.folder / "hostapd.conf", "interface=hostapd\nap_isolate=1\n");
     write_file(site_.folder / "tidemesh.toml", configuration());
     return {.arguments = {program_, "--config", site_.folder / "tidemesh.toml"}};
   }
 
   Wait listen(const Process& /*process*/, const Report& report) override {
     if (!monitor_) monitor_.emplace(control(), Json{{"command", "monitor"}, {"sample", sample_}});
-    if (monitor_->read_lines([&](Json line) { take_event(std::move(line), report); }))
-      return {.fd = monitor_->fd()};
+    if (const auto size = monitor_->read_lines([&](std::string_view line) { take_event(line, report); }))
+      return {.fd = monitor_->fd(), .can_wait = greeted_ && *size < kQuietBytes};
     monitor_.reset();
     return {.limit = 20ms};
   }
@@ -113,7 +121,6 @@ class Tidemeshd : public Daemon {
               {"lease_s", settings.lease.count()},
               {"link_kbps", settings.link_kbps},
               {"hostapd", Json::array({site_.hostapd()})},
-              {"hostapd_files", Json::array({"hostapd.conf"})},
               {"state_dir", site_.state},
               {"control_socket", control()}};
     if (settings.pool.ipv6) keys["ipv6"] = *settings.pool.ipv6;
@@ -127,7 +134,9 @@ class Tidemeshd : public Daemon {
     return text;
   }
 
-  void take_event(Json line, const Report& report) {
+  void take_event(std::string_view text, const Report& report) {
+    if (const auto scanned = scan_event(text)) return report(scanned->first, scanned->second);
+    Json line = parse_answer(text);
     if (line.contains("dropped")) throw std::runtime_error("the lab was too slow to read a daemon's events");
     const Time when{std::chrono::round<Duration>(std::chrono::duration<double>(line.at("t").get<double>()))};
     // The daemon may have become ready before the lab connected.
@@ -144,7 +153,8 @@ class Tidemeshd : public Daemon {
     Conversation conversation(control(), request);
     pollfd readable{.fd = conversation.fd(), .events = POLLIN};
     bool ended = false;
-    const auto take_or_end = [&](const Json& line) {
+    const auto take_or_end = [&](std::string_view text) {
+      const Json line = parse_answer(text);
       ended = line.contains("end");
       if (!ended) take(line);
     };

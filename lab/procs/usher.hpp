@@ -1,7 +1,7 @@
 #pragma once
 
 #include <atomic>
-#include <map>
+#include <boost/container/flat_map.hpp>
 #include <mutex>
 #include <thread>
 
@@ -52,8 +52,8 @@ class Usher {
   const std::vector<int> cpus_;
   std::vector<std::mutex> turns_;  // by core
   std::atomic<Duration> usual_wait_{};
-  std::mutex mutex_;  // for the seats
-  std::map<pid_t, Seat> seats_;
+  std::mutex mutex_;                                            // for the seats
+  std::vector<boost::container::flat_map<pid_t, Seat>> seats_;  // by their step of a round
   std::jthread thread_;
 };
 

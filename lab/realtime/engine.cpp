@@ -9,6 +9,7 @@
 #include "procs/carrier.hpp"
 #include "procs/durable.hpp"
 #include "procs/kernel_tcp.hpp"
+#include "procs/load.hpp"
 #include "procs/peers.hpp"
 #include "procs/recovery.hpp"
 #include "procs/sizing.hpp"
@@ -102,7 +103,8 @@ class ProcsEngine : public Engine {
     posts_[router].caretaker->set_radio(up);
   }
   void begin(Time now, RouterIndex router) override {
-    posts_[router].caretaker->begin();
+    origin_ = epoch_.load() + (now - Time{});
+    posts_[router].caretaker->begin(origin_);
     if (!registrar_) return;
     for (const Step* step : moves_from(world_.plan(), router)) {
       if (!posts_[step->to].caretaker) world_.wake_at(now + step->t + step->dark, router, step->phone);
@@ -141,6 +143,8 @@ class ProcsEngine : public Engine {
   bool serve_for_peer(Time now, RouterIndex router, Bytes frame);
   void move_route(PhoneIndex phone, RouterIndex to);
   void carry(uint32_t shard);
+  std::vector<Reading> watch_machine() const;
+  std::vector<Load> loads(std::span<const Reading> readings) const;
   span::Share take_share();
   void show_worst_seconds() const;
   void note_crash(RouterIndex router, const std::string& how);
@@ -157,6 +161,7 @@ class ProcsEngine : public Engine {
   std::optional<Registrar> registrar_;  // for babeld and bird
   std::optional<LeaseFile> lease_file_;
   std::optional<Recovery> recovery_;
+  std::atomic<Time> origin_ = kNever;  // time 0, on CLOCK_MONOTONIC
   std::atomic<Time> own_epoch_;
   const std::atomic<Time>& epoch_;
   std::deque<KernelTcp> sockets_;  // both ends of each download, or none
@@ -181,11 +186,13 @@ Caretaker::Listener ProcsEngine::listener_for(RouterIndex router) {
                 carrier_of(router).plug(router, board);
             });
           },
-      .report =
-          [=, this](Time when, const Event& event) {
-            post([=, this, copy = event, detail = std::string(event.detail)]() mutable {
-              copy.detail = detail;
-              world_.report(Time{when - epoch_.load()}, router, copy);
+      .heard =
+          [=, this](std::vector<Caretaker::Heard> all) {
+            post([=, this, all = std::move(all)]() mutable {
+              for (auto& [when, event, detail] : all) {
+                event.detail = detail;
+                world_.report(Time{when - epoch_.load()}, router, event);
+              }
             });
           },
       .dumped =
@@ -259,10 +266,12 @@ std::optional<Record> ProcsEngine::run() {
   for (uint32_t shard = 0; shard < world_.shards(); ++shard)
     carriers_.emplace_back(world_, shard, epoch_,
                            [this] { return sizing_.tick_for(usher_ ? usher_->usual_wait() : 0us); });
+  std::vector<Reading> readings;
   {
     std::vector<std::jthread> threads;
     for (uint32_t shard = 0; shard < world_.shards(); ++shard)
       threads.emplace_back([=, this] { carry(shard); });
+    threads.emplace_back([&] { readings = watch_machine(); });
   }
   if (const std::lock_guard lock(mutex_); error_) std::rethrow_exception(error_);
 
@@ -274,11 +283,38 @@ std::optional<Record> ProcsEngine::run() {
   record.wall_seconds = (monotonic_now() - epoch_.load()) / 1.0s;
   record.crashes = share->crashes;
   record.lag = share->lag;
+  record.load = loads(readings);
   if (recovery_) record.survival = recovery_->verdict(share->holders);
   if (party_ != nullptr) record.span = share->span;
   record.resources.resize(posts_.size());
   for (const auto& [router, resources] : share->resources) record.resources[router] = resources;
   return record;
+}
+
+std::vector<Reading> ProcsEngine::watch_machine() const {
+  constexpr Duration kLook = 20ms;
+  if (usher_) run_before_daemons("watcher", Urgency::chores);
+  const std::vector<int> cpus = allowed_cpus();
+  std::vector<Reading> readings;
+  while (!stop_ && std::cmp_less_equal(readings.size(), world_.plan().end() / 1s)) {
+    const Time due = origin_.load() == kNever ? kNever : origin_.load() + Seconds(readings.size());
+    sleep_until(std::min(due, monotonic_now() + kLook));
+    if (monotonic_now() >= due) readings.push_back(read_machine(cpus));
+  }
+  return readings;
+}
+
+std::vector<Load> ProcsEngine::loads(std::span<const Reading> readings) const {
+  std::vector<Duration> carrying(readings.size());
+  for (const Carrier& carrier : carriers_) {
+    for (size_t second = 0; second < std::min(carrying.size(), carrier.seconds().size()); ++second)
+      carrying[second] += std::chrono::round<Duration>(carrier.seconds()[second].busy * 1.0s);
+  }
+  std::vector<DaemonLoad> daemons;
+  for (const Post& post : posts_) {
+    if (post.caretaker) daemons.push_back({post.site.router, post.caretaker->usage().seconds});
+  }
+  return loads_of(allowed_cpus().size(), readings, carrying, daemons);
 }
 
 span::Share ProcsEngine::take_share() {

@@ -10,6 +10,7 @@
 
 #include "html/page.hpp"
 #include "report/history.hpp"
+#include "report/load.hpp"
 #include "report/samples.hpp"
 #include "scenario/words.hpp"
 
@@ -191,6 +192,7 @@ Json report_of(const Scenario& scenario, const Record& record, const Verdict& ve
   add_figures(report, scenario, verdict);
   report["self_timed_ms"] = self_timed(scenario, record, verdict.service.all_handover);
   report["work"] = json_of(record.work);
+  report["load"] = json_of_load(scenario, record);
   report["lightly_probed_roams"] = record.lightly_probed;
   report["address_sample"] = record.sample;
   if (record.lag) report["lag"] = {{"p99_ms", to_ms(record.lag->p99)}, {"max_ms", to_ms(record.lag->max)}};

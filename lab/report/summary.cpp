@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "report/load.hpp"
 #include "report/report.hpp"
 #include "scenario/words.hpp"
 
@@ -224,6 +225,7 @@ void print_summary(std::ostream& out, const Scenario& scenario, const Record& re
   print_service(out, verdict.service);
   print_costs(out, scenario, verdict);
   print_work(out, record.work);
+  print_load(out, scenario, record);
   out << '\n';
   if (const auto& span = record.span) {
     fmt::print(out, "{} machines, {} apart there and back, with clocks within {}. ", span->machines,

@@ -204,6 +204,24 @@ struct Resources {
   std::optional<uint64_t> synced_pages;  // of 4 kB, from time 0 to the end
 };
 
+// What took the processors of a machine of real daemons in one second.
+struct Load {
+  // In cores.
+  double daemons = 0;
+  double frames = 0;  // the lab's carriers, with the routers' kernels, which forward inside their calls
+  double chores = 0;  // the rest of the lab
+  double others = 0;
+  double stolen = 0;  // by a virtual machine's host
+  double idle = 0;
+  int64_t turns = 0;  // how often a daemon got a core
+  // How long a daemon was ready to run, but had no core.
+  Duration wait_p50{};
+  Duration wait_p90{};
+  Duration wait_max{};
+  RouterIndex hungriest = kNone;
+  Duration hungriest_ran{};
+};
+
 // How late the lab itself was.
 struct Lag {
   Duration p99{};
@@ -258,6 +276,7 @@ struct Record {
   // With a shared channel: by router and second, the microseconds for which control frames took its air.
   std::vector<std::vector<uint32_t>> air;
   std::vector<Work> work;  // of all simulated routers, for each second from time 0
+  std::vector<Load> load;  // likewise, of machine 0
   std::optional<Lag> lag;
   std::optional<Span> span;
   Survival survival;
