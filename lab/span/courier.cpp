@@ -35,7 +35,9 @@ struct Courier::Header {
   bool acquainted = false;  // it has heard from every machine
   bool finished = false;
   uint64_t written = 0;
-  uint64_t received = 0;
+  bool asking = false;  // for a receipt
+  Time heard;           // `sent` of the receiver's latest datagram
+  Lane::Receipt receipt;
 };
 
 Courier::Courier(const Roster& roster, std::vector<uint32_t> machine_of, Terms terms)
@@ -148,9 +150,13 @@ void Courier::turn() {
     Peer& peer = peers_[machine];
     std::unique_lock lock(mutex_);
     const std::vector<Lane::Parcel> parcels = peer.lane.due(now);
+    const Time unanswered = peer.lane.unanswered_since();
     lock.unlock();
     for (const Lane::Parcel& parcel : parcels) tell(machine, &parcel);
-    if (now - peer.told >= (peer.owed ? kReceiptDelay : kHeartbeat)) tell(machine, nullptr);
+    Duration pause = peer.owed ? kReceiptDelay : kHeartbeat;
+    // It asks for a receipt, and ever more seldom.
+    if (unanswered != kNever) pause = std::min(pause, std::max(2 * kReceiptDelay, (now - unanswered) / 2));
+    if (now - peer.told >= pause) tell(machine, nullptr);
   }
   keep_time(now);
 }
@@ -168,7 +174,9 @@ void Courier::tell(uint32_t machine, const Lane::Parcel* parcel) {
   {
     const std::lock_guard lock(mutex_);
     header.written = peer.lane.written();
-    header.received = peer.lane.received();
+    header.asking = peer.lane.unanswered_since() != kNever;
+    header.heard = peer.heard_sent;
+    header.receipt = peer.lane.receipt();
   }
   Packer out;
   out(kMagic, terms_, header);
@@ -219,10 +227,10 @@ void Courier::on_datagram(uint32_t machine, Time now, Bytes datagram) {
       ++peer.trips;
     }
   }
-  peer.lane.on_acknowledged(header.received);
+  peer.lane.on_receipt(header.receipt, header.heard);
+  peer.owed |= header.asking;
   // A parcel that comes before this machine knows the time is sent again.
   if (!in.empty() && epoch_.load() != kNever) {
-    peer.owed = true;
     for (const Buffer& parcel : peer.lane.on_parcel(in.next<Lane::Parcel>())) open(parcel, now);
   }
   // Not before all that it wrote has come, or a late letter would go uncounted.

@@ -28,11 +28,47 @@ TEST(Lane, DeliversEverythingOnceAndInOrderThroughLossAndDisorder) {
       for (const Buffer& bytes : there.on_parcel(parcel)) read.insert(read.end(), bytes.begin(), bytes.end());
       return true;
     });
-    if (random.chance(0.2)) here.on_acknowledged(there.received());
+    if (random.chance(0.2)) here.on_receipt(there.receipt(), now - 1ms);
   }
   EXPECT_EQ(read, written);
   EXPECT_GT(here.resent(), 500U);
   EXPECT_TRUE(here.due(Time{1h}).empty());
+}
+
+// Ten parcels are written each millisecond, for 2 s. The other end reads `reads` datagrams in each, from a
+// socket that holds `room`. Gives the repeats that it took to deliver them all.
+uint64_t repeats_to_a_slow_reader(size_t reads, size_t room, uint64_t& dropped) {
+  constexpr uint64_t kParcels = 20'000;
+  Lane here;
+  Lane there;
+  std::deque<std::pair<Time, std::optional<Lane::Parcel>>> socket;
+  Time heard;
+  for (Time now; now < Time{30s} && there.received() < kParcels; now += 1ms) {
+    for (int count = 0; count < 10 && now < Time{2s}; ++count) here.write(Buffer(Lane::kParcelBytes));
+    if (now.time_since_epoch() % 8ms == 0ms && socket.size() < room) socket.emplace_back(now, std::nullopt);
+    for (const Lane::Parcel& parcel : here.due(now))
+      socket.size() < room ? void(socket.emplace_back(now, parcel)) : void(++dropped);
+    for (size_t count = 0; count < reads && !socket.empty(); ++count, socket.pop_front()) {
+      const auto& [sent, parcel] = socket.front();
+      heard = sent;
+      if (parcel) there.on_parcel(*parcel);
+    }
+    here.on_receipt(there.receipt(), heard);
+  }
+  EXPECT_EQ(there.received(), kParcels);
+  return here.resent();
+}
+
+TEST(Lane, RepeatsNothingThatIsOnlyLate) {
+  uint64_t dropped = 0;
+  EXPECT_EQ(repeats_to_a_slow_reader(5, 10'000, dropped), 0);
+}
+
+TEST(Lane, RepeatsOnlyWhatAFullSocketHasDropped) {
+  uint64_t dropped = 0;
+  const uint64_t repeats = repeats_to_a_slow_reader(5, 200, dropped);
+  EXPECT_GT(dropped, 0);
+  EXPECT_EQ(repeats, dropped);
 }
 
 TEST(Lane, LettersThatCanWaitShareAParcelAndHoldUpNoOther) {
@@ -52,7 +88,7 @@ TEST(Lane, LettersThatCanWaitShareAParcelAndHoldUpNoOther) {
 
 TEST(Lane, RefusesNumbersThatNoPeerCouldHaveSent) {
   Lane lane;
-  EXPECT_THROW(lane.on_acknowledged(1), Malformed);
+  EXPECT_THROW(lane.on_receipt({.received = 1}, {}), Malformed);
   EXPECT_THROW(lane.on_parcel({.number = Lane::kWindow}), Malformed);
 }
 
