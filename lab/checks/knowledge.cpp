@@ -8,13 +8,17 @@ namespace {
 // A router cannot use a neighbour before it has noticed the link, nor trust a disk that has just recovered.
 constexpr Duration kNotice = 2s;
 
+Duration noticed_by(const Timeline& timeline, const Sight& ack) {
+  return ack.requested - kNotice - timeline.slack(ack.requested);
+}
+
 // The neighbours of which one must have saved the lease. There are none if the router could have been alone.
 std::vector<RouterIndex> possible_witnesses(const Inquiry& inquiry, const Sight& ack) {
   const Timeline& timeline = inquiry.timeline;
   std::vector<RouterIndex> witnesses;
   bool sure = false;
   for (const Truth::Edge& edge : timeline.edges(ack.router)) {
-    const Duration from = ack.requested - kNotice - timeline.slack(ack.requested);
+    const Duration from = noticed_by(timeline, ack);
     if (timeline.usable_sometime(edge.link, from, ack.t)) witnesses.push_back(edge.to);
     sure = sure || (timeline.usable_throughout(edge.link, from, ack.t) &&
                     timeline.settled(edge.to, from, ack.t) && timeline.disk_works(edge.to, from, ack.t));
@@ -37,6 +41,14 @@ std::vector<const Duty*> elders(const Timeline& timeline, const std::vector<Duty
 bool running(const Sight& ack, Duration t) { return ack.t <= t && t < expiry_of(ack) - kRounding; }
 
 }  // namespace
+
+bool has_neighbour(const Inquiry& inquiry, const Sight& ack) {
+  const Timeline& timeline = inquiry.timeline;
+  const Duration from = noticed_by(timeline, ack);
+  return std::ranges::any_of(timeline.edges(ack.router), [&](const Truth::Edge& edge) {
+    return timeline.usable_throughout(edge.link, from, ack.t) && timeline.settled(edge.to, from, ack.t);
+  });
+}
 
 std::vector<Duty> duties(const Inquiry& inquiry, const Sight& ack, Duration until) {
   const Timeline& timeline = inquiry.timeline;

@@ -15,6 +15,9 @@ struct Duty {
   Duration until{};  // the router is killed
 };
 
+// Its router cannot have taken itself to be alone.
+bool has_neighbour(const Inquiry& inquiry, const Sight& ack);
+
 // Those that fall due by `until`, in order.
 std::vector<Duty> duties(const Inquiry& inquiry, const Sight& ack, Duration until);
 

@@ -57,6 +57,22 @@ bool in_one_fragment(const Inquiry& inquiry, const Sight& first, const Sight& se
          inquiry.timeline.together(first.router, second.router, from, second.t);
 }
 
+// A lease that was granted beside a neighbour outlives any kills and blackouts, and the loss of one disk. So
+// it is known once all the routers that can have saved it are back.
+bool outlives_faults(const Inquiry& inquiry, const Sight& first, const Sight& second) {
+  const Timeline& timeline = inquiry.timeline;
+  if (inquiry.ledger.cut_short(first) || !has_neighbour(inquiry, first)) return false;
+  const Duration since = second.asked - timeline.known_limit(second.asked);
+  size_t lost_disks = 0;
+  for (RouterIndex router = 0; router < inquiry.scenario.routers.size(); ++router) {
+    if (!timeline.ever_together(first.router, router, first.asked, first.t)) continue;
+    if (!timeline.steady(router, second.router, since, second.t)) return false;
+    lost_disks +=
+        !timeline.disk_kept(router, first.asked, second.t) || !timeline.disk_kept(router, first.t, second.t);
+  }
+  return first.t < since && lost_disks <= 1;
+}
+
 // In a split, an exchange can outlast the rival's lease as its router last heard of it, and the merge then
 // brings the renewal.
 bool claimed_unaware(const Inquiry& inquiry, const Sight& ack, const Hold& rival, Duration asked) {
@@ -90,7 +106,7 @@ void check_grant(Inquiry& inquiry, const Hold& hold, const Sight& ack, const Hol
         (!inquiry.said.given() || inquiry.winner(ack.router, hold.address, ack.t) != rival.phone);
     if (!wins) fail("as it must know");
   } else if (!taken_on_trust(inquiry, hold, ack) && !taken_on_trust(inquiry, rival, last) &&
-             in_one_fragment(inquiry, last, ack) &&
+             (in_one_fragment(inquiry, last, ack) || outlives_faults(inquiry, last, ack)) &&
              standing_bids(inquiry, hold.phone, hold.address, ack.router, asked).empty()) {
     fail("in one fragment");
   }

@@ -5,6 +5,9 @@
 namespace tidemesh::lab {
 namespace {
 
+constexpr Duration kStopgap = 30s;
+constexpr Duration kRounded = 2s;  // by the routers that pass a lease on
+
 // The item whose time includes `t`, or null.
 template <typename Item>
 const Item* covering(std::span<const Item> items, Duration t, auto begin) {
@@ -37,7 +40,7 @@ Ledger::Ledger(const Scenario& scenario, const Record& record)
   for (Phone& phone : phones_) {
     for (const Hold& hold : phone.holds) {
       all_.push_back(&hold);
-      find_still_firm(hold);
+      find_still_firm(hold, record);
       holds_[hold.address.value].push_back(&hold);
       if (!hold.ended_by(Saw::nak)) continue;
       for (Bid& bid : phone.bids) {
@@ -47,12 +50,35 @@ Ledger::Ledger(const Scenario& scenario, const Record& record)
   }
 }
 
-// A reconnection that waits for a disk is told only time that is saved. No tentative grant is so short.
-void Ledger::find_still_firm(const Hold& hold) {
+// A reconnection that waits for a disk is told only time that is saved: what a firm ACK had left, or a
+// stopgap if a start has put that in doubt. No tentative grant is so short.
+void Ledger::find_still_firm(const Hold& hold, const Record& record) {
   for (size_t i = 1; i < hold.acks.size(); ++i) {
     const Sight& ack = *hold.acks[i];
-    if (ack.asking == Asking::reboot && ack.t - ack.asked >= 1s && Seconds(ack.lease_s) < tentative_ / 2 &&
-        firm(*hold.acks[i - 1]))
+    if (ack.asking != Asking::reboot || ack.t - ack.asked < 1s || Seconds(ack.lease_s) >= tentative_ / 2 ||
+        !firm(*hold.acks[i - 1]))
+      continue;
+    const std::span earlier(hold.acks.data(), i);
+    const auto had_left = [&](const Sight* old) {
+      const Duration lapses = ack.t + Seconds(ack.lease_s);
+      return firm(*old) && expiry_of(*old) - kRounded <= lapses &&
+             expiry_of(ack) <= old->t + Seconds(old->lease_s) + kRounded;
+    };
+    const Sight& whole = **std::find_if(earlier.rbegin(), earlier.rend(),
+                                        [&](const Sight* old) { return firm(*old) && !cut_short(*old); });
+    const auto casts_doubt = [&](const Step& step) {
+      return step.verb == Verb::start && step.t < ack.t &&
+             (whole.t < step.t || std::ranges::count(step.routers, ack.router) > 0);
+    };
+    const bool stopgap =
+        Seconds(ack.lease_s) <= kStopgap && std::ranges::any_of(scenario_.steps, casts_doubt);
+    const auto demotes = [&](const TableEvent& event) {
+      return event.kind == EventKind::lease && !event.firm && !event.recalled && event.router == ack.router &&
+             event.address == ack.address && event.phone == identity(ack.phone) && ack.asked <= event.t &&
+             event.t <= ack.t;
+    };
+    if ((stopgap || std::ranges::any_of(earlier, had_left)) &&
+        std::ranges::none_of(record.table_events, demotes))
       still_firm_.insert(&ack);
   }
 }

@@ -80,9 +80,9 @@ class Ledger {
   bool slept(PhoneIndex phone, Duration from, Duration to) const;
   // The first moment, from `t` on, at which it is not asleep.
   Duration awake_from(PhoneIndex phone, Duration t) const;
-  bool firm(const Sight& ack) const {
-    return Seconds(ack.lease_s) > tentative_ || still_firm_.contains(&ack);
-  }
+  bool firm(const Sight& ack) const { return Seconds(ack.lease_s) > tentative_ || cut_short(ack); }
+  // It is of a firm lease, though no longer than a tentative one.
+  bool cut_short(const Sight& ack) const { return still_firm_.contains(&ack); }
 
  private:
   struct Phone {
@@ -95,7 +95,7 @@ class Ledger {
     Duration cloned = kLost;
   };
 
-  void find_still_firm(const Hold& hold);
+  void find_still_firm(const Hold& hold, const Record& record);
   void take_step(const Step& step);
   void take_place(Phone& phone, const Sight& sight) const;
   static void take_lease(Phone& phone, const Sight& sight);

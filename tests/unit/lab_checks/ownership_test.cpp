@@ -31,6 +31,48 @@ TEST(LeaseSaved, ForbidsASecondGrantInOneFragmentHoweverSoon) {
   }
 }
 
+TEST(LeaseSaved, ForbidsASecondGrantAfterABlackoutThatLostOneDisk) {
+  const auto violations = [](RouterIndex lost_disks) {
+    std::string faults = R"({"t": 10, "do": "disk", "routers": [1], "state": "hung"}
+{"t": 30, "do": "kill", "routers": [0, 1, 2]}
+{"t": 31, "do": "disk", "routers": [1], "state": "ok"}
+)";
+    for (RouterIndex router = 0; router < 3; ++router) {
+      faults += fmt::format(R"({{"t": 32, "do": "start", "routers": [{}], "disk": "{}"}})", router,
+                            router < lost_disks ? "empty" : "kept") +
+                "\n";
+    }
+    Trial trial(3, faults);
+    trial.acks(20s, 0, 0, kTentative);
+    trial.acks(80s, 1, 2, kTentative);
+    return trial.violations(Check::lease_saved);
+  };
+  EXPECT_EQ(violations(1), 1);
+  EXPECT_EQ(violations(2), 0);
+}
+
+// Phone 0 has a firm lease from `granted`. It reconnects at t=60, and waits 2 s to be told `lease_s`.
+bool is_demoted(Duration granted, uint32_t lease_s, const std::string& faults = "", bool said_so = false) {
+  Trial trial(12, faults);
+  trial.acks(granted, 0, 0);
+  Sight& ack = trial.acks(62s, 0, 0, lease_s);
+  ack.asking = Asking::reboot;
+  ack.asked = ack.requested = 60s;
+  if (said_so)
+    trial.record.table_events.push_back(
+        {.t = 61s, .address = kAddress, .phone = 0, .kind = EventKind::lease});
+  return says(trial, "as tentative");
+}
+
+TEST(SmallFragment, TakesAShortAckForFirmOnlyIfItIsTheTimeLeftOrAStopgapAfterAStart) {
+  const std::string restart = dies(20, 5) + R"({"t": 21, "do": "start", "routers": [5]})";
+  EXPECT_FALSE(is_demoted(-3500s, 38));
+  EXPECT_TRUE(is_demoted(-3500s, 38, "", true));
+  EXPECT_FALSE(is_demoted(1s, 25, restart));
+  EXPECT_TRUE(is_demoted(1s, 25));
+  EXPECT_TRUE(is_demoted(1s, 38, restart));
+}
+
 TEST(LeaseSaved, ForbidsATentativeAckOfANamedAddressOnceTheRouterShouldKnowIt) {
   expect_deadline(25050ms, [](Duration second) {
     Trial trial(13, dies(19, kOwner));
