@@ -62,6 +62,7 @@ struct RoamGap {
   RouterIndex to = 0;
   bool hard = false;
   std::optional<RoamDamage> damage;  // unless it is hard, or its series is sparse
+  RouterIndex source = 0;            // of its probes
 };
 
 // Two phones held one address.
@@ -113,7 +114,7 @@ struct Goodput {
 
 // What phones' traffic met, and what it cost.
 struct Service {
-  Samples all_handover;
+  Samples all_handover, near_handover, far_handover, far_handover_floor;
   std::optional<Spread> roam_lost, roam_doubled;
   std::optional<AirtimeShare> airtime_share;
   std::vector<double> download_kbps;  // of each

@@ -24,6 +24,33 @@ bool is_hard(const Inquiry& inquiry, const Truth& truth, const RoamGap& roam, Ro
          timeline.path_hit(std::array{source, roam.from, roam.to}, roam.t - kStaysUp, roam.t + kStaysUp);
 }
 
+// The district as it was built, whatever has failed or has yet to be switched on.
+Scenario intact(const Scenario& scenario) {
+  Scenario whole;
+  whole.routers = scenario.routers;
+  whole.links = scenario.links;
+  for (RouterSpec& router : whole.routers) router.up = true;
+  for (LinkSpec& link : whole.links) link.up = true;
+  return whole;
+}
+
+void sort_by_distance(const Scenario& scenario, std::span<const RoamGap> roams, Service& service) {
+  const Scenario whole = intact(scenario);
+  const Truth map(whole);
+  for (const RoamGap& roam : roams) {
+    const bool near = map.hops(roam.from, roam.to, kNearHops) != kNone;
+    (near ? service.near_handover : service.far_handover).add(roam.gap);
+    if (near) continue;
+    // Packets go from the source to the old router. Word must reach their path, and one must come back from
+    // there.
+    const auto delay = [&](RouterIndex a, RouterIndex b) { return map.least_delay(a, b).value_or(0s); };
+    service.far_handover_floor.add(std::max<Duration>(
+        0s, delay(roam.to, roam.from) + delay(roam.to, roam.source) - delay(roam.source, roam.from)));
+  }
+  for (Samples* samples : {&service.near_handover, &service.far_handover, &service.far_handover_floor})
+    std::ranges::sort(samples->values);
+}
+
 }  // namespace
 
 const Stay* stay_of_roam(const Inquiry& inquiry, const Series& series) {
@@ -92,6 +119,7 @@ void measure_handovers(Inquiry& inquiry) {
     if (address_in_doubt(inquiry, *hold, *stay, stay->begin + kStaysUp)) continue;
     truth.advance(stay->begin);
     RoamGap roam{stay->begin, handover_gap(series->probes, *stay), series->phone, from, stay->router};
+    roam.source = source;
     roam.hard = is_hard(inquiry, truth, roam, source);
     (roam.hard ? verdict.hard_handover : verdict.handover).add(roam.gap);
     verdict.service.all_handover.add(roam.gap);
@@ -105,6 +133,7 @@ void measure_handovers(Inquiry& inquiry) {
     doubled.push_back(damage.doubled);
   }
   std::ranges::sort(verdict.service.all_handover.values);
+  sort_by_distance(inquiry.scenario, verdict.roams, verdict.service);
   verdict.service.roam_lost = Spread::of(lost);
   verdict.service.roam_doubled = Spread::of(doubled);
 }

@@ -86,6 +86,9 @@ Json self_timed(const Scenario& scenario, const Record& record, const Samples& p
 
 void add_service(Json& report, const Service& service) {
   report["all_handover_ms"] = json_of(service.all_handover);
+  report["near_handover_ms"] = json_of(service.near_handover);
+  report["far_handover_ms"] = json_of(service.far_handover);
+  report["far_handover_floor_ms"] = json_of(service.far_handover_floor);
   report["roam_lost"] = json_of(service.roam_lost);
   report["roam_doubled"] = json_of(service.roam_doubled);
   report["download_stall_ms"] = json_of(service.download_stall);

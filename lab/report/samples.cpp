@@ -66,6 +66,8 @@ Json samples_of(const Verdict& verdict) {
     for (const Duration value : samples.values) list.push_back(milliseconds(value));
   };
   add("all_handover_ms", service.all_handover);
+  add("near_handover_ms", service.near_handover);
+  add("far_handover_ms", service.far_handover);
   add("handover_ms", verdict.handover);
   add("hard_handover_ms", verdict.hard_handover);
   add("reroute_ms", verdict.reroute);

@@ -93,6 +93,14 @@ void print_times(std::ostream& out, const Scenario& scenario, const Verdict& ver
   };
   row("every roam p99", verdict.service.all_handover, 0.99, storm ? 50ms : 35ms);
   row("every roam p99.9", verdict.service.all_handover, 0.999, 250ms);
+  row("near roam p99", verdict.service.near_handover, 0.99, 50ms);
+  if (const Samples& far = verdict.service.far_handover; !far.values.empty()) {
+    const Samples& floor = verdict.service.far_handover_floor;
+    print_figure(out, "far roam p99", text_of(far.percentile(0.99)),
+                 fmt::format("{} samples, median {}; floors {} and {}", far.values.size(),
+                             text_of(far.percentile(0.5)), text_of(floor.percentile(0.99)),
+                             text_of(floor.percentile(0.5))));
+  }
   row("handover p99", verdict.handover, 0.99, scenario.name == "ferry" ? 30ms : 50ms,
       ", floor " + text_of(verdict.handover_floor.percentile(0.99)));
   row("hard handover p99", verdict.hard_handover, 0.99, 250ms);

@@ -16,12 +16,12 @@ class FlashTest : public testing::Test {
 
   // Syncs as a daemon does, from a thread whose syncs are intercepted. Gives 0 or the errno.
   int sync(const fs::path& path) { return sync(path, flash_); }
-  static int sync(const fs::path& path, Flash& flash) {
+  static int sync(const fs::path& path, Flash& flash, int mode = O_RDONLY) {
     std::promise<Fd> syncs;
     auto result = std::async(std::launch::async, [&] {
       prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
       syncs.set_value(intercept_syncs());
-      return fsync(Fd(open(path.c_str(), O_RDONLY)).get()) == 0 ? 0 : errno;
+      return fsync(Fd(open(path.c_str(), mode)).get()) == 0 ? 0 : errno;
     });
     const Fd waiting = syncs.get_future().get();
     flash.serve_sync(waiting.get(), {});
@@ -52,6 +52,30 @@ TEST_F(FlashTest, OnlyAPowerCutLosesUnsyncedBytes) {
   EXPECT_EQ(read_file(file_), "synced, and more");
   EXPECT_EQ(after_power_cut(), "synced");
   EXPECT_EQ(after_power_cut(), "synced");
+}
+
+TEST_F(FlashTest, ALogKeepsWhatIsAppendedAndWhatIsCutOffItsEnd) {
+  std::string log(20'000, 'a');
+  save(log);
+  for (const auto& [kept, pages] : {std::pair(20'000, 2), {22'000, 2}, {9'000, 1}}) {
+    const uint64_t before = flash_.pages_synced();
+    log = log.substr(0, kept) + std::string(3000, static_cast<char>(log.back() + 1));
+    write_file(file_, log);
+    ASSERT_EQ(sync(file_, flash_, O_WRONLY | O_APPEND), 0);
+    EXPECT_EQ(flash_.pages_synced() - before, pages);
+    EXPECT_EQ(after_power_cut(), log);
+  }
+}
+
+TEST_F(FlashTest, AChangeInAFilesMiddleIsKeptAndCounted) {
+  std::string text(20'000, 'a');
+  save(text);
+  const uint64_t before = flash_.pages_synced();
+  text[5000] = 'b';
+  write_file(file_, text += 'c');
+  ASSERT_EQ(sync(file_, flash_, O_WRONLY), 0);
+  EXPECT_EQ(flash_.pages_synced() - before, 2);
+  EXPECT_EQ(after_power_cut(), text);
 }
 
 TEST_F(FlashTest, ARenameLastsOnlyOnceTheFolderIsSynced) {
