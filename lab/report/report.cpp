@@ -171,6 +171,8 @@ void write_file(const std::string& path, Write write) {
 
 // A time or a rate, such as dhcp_ms.max, and not a count of them, such as dhcp_ms.samples.
 bool measures_speed(std::string_view figure) {
+  // It counts the leases that were granted in time to see their granter die. A lost one breaks lease_saved.
+  if (figure == "seen.leases_survived") return true;
   const std::string_view group = figure.substr(0, figure.rfind('.'));
   return (group.ends_with("_ms") || group.ends_with("_kbps")) && !figure.ends_with(".samples") &&
          !figure.ends_with(".downloads") && !figure.ends_with(".phones");

@@ -244,6 +244,14 @@ TEST(Report, CountsMissedDeadlinesApartFromOtherViolations) {
   EXPECT_EQ(report_of(trial.scenario, trial.record, verdict)["missed_deadlines"], before + 1);
 }
 
+TEST(Report, TooFewLeasesBeforeAGrantersDeathIsAMissedDeadline) {
+  Trial trial(2, R"({"expect": "seen.leases_survived", "at_least": 1})");
+  Verdict verdict = trial.verdict();
+  check_expectations(trial.scenario, trial.record, verdict);
+  EXPECT_EQ(verdict.missed_deadlines, 1);
+  EXPECT_EQ(verdict.exit_status(), 1) << "a valid run still fails";
+}
+
 TEST(Report, FailsARunThatMissesItsExpectationOrMisspellsIt) {
   Trial trial(2, R"({"expect": "routers", "at_least": 2}
 {"expect": "seen.merges", "at_least": 1}
