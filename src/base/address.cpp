@@ -1,7 +1,7 @@
 #include "base/address.hpp"
 
 #include <arpa/inet.h>
-#include <fmt/ranges.h>
+#include <fmt/compile.h>
 
 #include <charconv>
 
@@ -39,11 +39,19 @@ bool Prefix::contains(const Prefix& other) const {
   return other.length >= length && shortened(other, length) == *this;
 }
 
-std::string to_string(Mac mac) { return fmt::format("{:02x}", fmt::join(mac.bytes, ":")); }
+std::string to_string(Mac mac) {
+  constexpr std::string_view kDigits = "0123456789abcdef";
+  std::string text(3 * mac.bytes.size() - 1, ':');
+  for (size_t i = 0; i < mac.bytes.size(); ++i) {
+    text[3 * i] = kDigits[mac.bytes[i] >> 4];
+    text[3 * i + 1] = kDigits[mac.bytes[i] & 0xf];
+  }
+  return text;
+}
 
 std::string to_string(Ipv4 address) {
   const uint32_t v = address.value;
-  return fmt::format("{}.{}.{}.{}", v >> 24, v >> 16 & 0xff, v >> 8 & 0xff, v & 0xff);
+  return fmt::format(FMT_COMPILE("{}.{}.{}.{}"), v >> 24, v >> 16 & 0xff, v >> 8 & 0xff, v & 0xff);
 }
 
 std::string to_string(const Ipv6& address) {
@@ -57,7 +65,7 @@ std::string to_string(const Prefix& prefix) {
 }
 
 std::string to_string(RouterId id) {
-  return fmt::format("{:06x}.{:010x}", id.hardware(), id.value & 0xff'ffff'ffff);
+  return fmt::format(FMT_COMPILE("{:06x}.{:010x}"), id.hardware(), id.value & 0xff'ffff'ffff);
 }
 
 std::optional<Mac> parse_mac(std::string_view text) {

@@ -10,9 +10,11 @@ namespace {
 
 constexpr uint32_t kPageAddresses = 4096;
 constexpr size_t kMaxUnsent = 256 << 10;
-// Events are sent when the daemon is awake anyway, or else at the later of these.
+constexpr size_t kMaxUnwritten = 64;
+// Events are sent after this long if the daemon is awake anyway, and at the latest after the slack too.
 constexpr Duration kEventsWait = 50ms;
-constexpr Duration kEventsLimit = 90ms;
+constexpr Duration kEventsSlack = 40ms;
+constexpr Duration kLongestEventsWait = 10s;
 
 double seconds(Time time) { return std::chrono::duration<double>(time.time_since_epoch()).count(); }
 
@@ -24,12 +26,23 @@ uint32_t sample_in(const Json& request) {
   return sample;
 }
 
+Duration wait_in(const Json& request) {
+  const Json wait = request.value("wait_ms", Json(static_cast<unsigned>(kEventsWait / 1ms)));
+  if (!wait.is_number_unsigned() || wait > kLongestEventsWait / 1ms)
+    throw std::invalid_argument("wait_ms must be a whole number, and at most 10000");
+  return wait.get<uint32_t>() * 1ms;
+}
+
 uint32_t bit_of(EventKind kind) { return 1U << static_cast<int>(kind); }
 
 }  // namespace
 
 Control::Control(os::EventLoop& loop, const Config& config, uint32_t hardware)
     : config_(config),
+      names_{[this](RouterId id) {
+               return source_.commands != nullptr ? source_.commands->name_of(id) : Json();
+             },
+             [this](InterfaceId id) -> std::string_view { return config_.interfaces.mesh.at(id); }},
       socket_(loop, os::listen_at_path(config.control_socket), "\n",
               [this](std::string_view line) { return on_request(line); }) {
   const auto serve_http = [&](const Endpoint& at, os::StreamServer::Handler handler) {
@@ -50,6 +63,8 @@ Control::Control(os::EventLoop& loop, const Config& config, uint32_t hardware)
 Control::~Control() { unlink(config_.control_socket.c_str()); }
 
 Reply Control::on_request(std::string_view line) {
+  // What an answer shows must not be news to a monitor.
+  if (send_at_ != kNever) send_at_ = Time{};
   try {
     // The depth is limited because copying a value recurses.
     const Json request = Json::parse(
@@ -131,7 +146,9 @@ Reply Control::all_leases(uint32_t sample) {
     for (uint32_t tried = 0; tried < kPageAddresses && lines < kPageLines && next < pool.size();
          ++tried, next += sample) {
       for (const LeaseView& lease : source_.router->leases(pool.at(next), 1)) {
-        out += line_of(named(lease));
+        JsonText line(out, names_);
+        line.add_fields(lease);
+        line.end_line();
         ++lines;
       }
     }
@@ -147,7 +164,8 @@ std::string Control::metrics() const {
 }
 
 Reply Control::monitor(const Json& request) {
-  const auto monitor = std::make_shared<Monitor>(Monitor{.sample = sample_in(request)});
+  const auto monitor =
+      std::make_shared<Monitor>(Monitor{.sample = sample_in(request), .wait = wait_in(request)});
   if (request.contains("kinds")) {
     monitor->kinds = 0;
     for (const Json& name : request["kinds"]) {
@@ -179,27 +197,43 @@ void Control::publish(const Event& event) {
     if (!monitor || (monitor->kinds & bit_of(event.kind)) == 0) continue;
     if (sampled && event.address.value % monitor->sample != 0) continue;
     const Time now = os::now();
-    oldest_unsent_ = std::min(oldest_unsent_, now);
-    if (monitor->lines.size() >= kMaxUnsent) {
-      ++monitor->dropped;
-      continue;
-    }
-    Json line = named(event);
-    line["t"] = seconds(now);
-    line["time"] = to_text(wall_now());
-    monitor->lines += line_of(line);
+    send_at_ = std::min(send_at_, now + (sampled ? monitor->wait : std::min(monitor->wait, kEventsWait)));
+    monitor->unwritten.emplace_back(now, event);
+    // Only the others have a detail, which does not last.
+    if (sampled && monitor->unwritten.size() < kMaxUnwritten) continue;
+    write_events(*monitor);
     crowded |= monitor->lines.size() > kMaxUnsent / 16;
   }
   // Catching up can make thousands of events before the next poll.
   if (crowded) socket_.wake();
 }
 
-Time Control::poll(Time now) {
-  if (oldest_unsent_ != kNever && now - oldest_unsent_ >= kEventsWait) {
-    oldest_unsent_ = kNever;
-    socket_.wake();
+void Control::write_events(Monitor& monitor) const {
+  for (const auto& [at, event] : monitor.unwritten) {
+    if (monitor.lines.size() >= kMaxUnsent) {
+      ++monitor.dropped;
+      continue;
+    }
+    JsonText line(monitor.lines, names_);
+    line.add_fields(event);
+    line("t", at.time_since_epoch());
+    line("time", to_text(wall_time_of(at)));
+    line.end_line();
   }
-  Time due = std::min(oldest_unsent_ == kNever ? kNever : oldest_unsent_ + kEventsLimit, socket_.poll(now));
+  monitor.unwritten.clear();
+}
+
+void Control::send_events() {
+  send_at_ = kNever;
+  for (const std::weak_ptr<Monitor>& each : monitors_) {
+    if (const std::shared_ptr<Monitor> monitor = each.lock()) write_events(*monitor);
+  }
+  socket_.wake();
+}
+
+Time Control::poll(Time now) {
+  if (now >= send_at_) send_events();
+  Time due = std::min(send_at_ == kNever ? kNever : send_at_ + kEventsSlack, socket_.poll(now));
   for (os::StreamServer& server : http_) due = std::min(due, server.poll(now));
   return due;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "commands/json_text.hpp"
 #include "daemon/operator_commands.hpp"
 #include "upgrade/updater.hpp"
 
@@ -30,6 +31,9 @@ class Control {
   struct Monitor {
     uint32_t kinds = ~0U;  // a bit for each
     uint32_t sample = 1;
+    Duration wait{};  // for events about addresses
+    // Those are put into words together, which is several times cheaper than one by one.
+    std::vector<std::pair<Time, Event>> unwritten;
     std::string lines;
     uint64_t dropped = 0;
   };
@@ -40,14 +44,17 @@ class Control {
   Reply find(const Json& request);
   Reply all_leases(uint32_t sample);
   Reply monitor(const Json& request);
+  void write_events(Monitor& monitor) const;
+  void send_events();
   std::string metrics() const;
   template <typename View>
   Reply list(std::vector<View> views);
 
   const Config& config_;
+  const JsonText::Names names_;
   Source source_;
   std::vector<std::weak_ptr<Monitor>> monitors_;
-  Time oldest_unsent_ = kNever;
+  Time send_at_ = kNever;
   os::StreamServer socket_;
   std::list<os::StreamServer> http_;
 };
