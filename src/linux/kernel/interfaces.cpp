@@ -7,6 +7,7 @@
 namespace tidemesh::os {
 namespace {
 
+// Most sysctls change with no notice.
 constexpr Duration kLookInterval = 5s;
 // Listing links and filters takes the routing lock, which all namespaces share. Where many
 // daemons keep it busy, one that starts never gets it, since the kernel only tries it to write a sysctl.
@@ -104,7 +105,6 @@ Time Interfaces::look_due() const {
 
 Time Interfaces::poll(Time now) {
   kernel_.restart_file.poll(now);
-  publish(kernel_.programs.tables().unattended_since, 0U);
   if (const uint64_t refusals = kernel_.netlink.failures(); std::exchange(refusals_, refusals) != refusals)
     doubt(false);
   if (kernel_.forwarding.in_charge() && !std::exchange(in_charge_, true)) doubt(false);
@@ -126,12 +126,16 @@ void Interfaces::start_look(Time now) {
            {management_, outbound_, kernel_.programs.networks(), in_charge_, inbound_from_},
            now >= due_});
   look->listing.after = kernel_.netlink.done();
-  if (now >= routes_due()) {
+  // Linux lists neighbours by walking those of every namespace, so nothing is listed without a reason.
+  look->lists = look->thorough || routes_doubted_ || look->listing.after != listed_after_;
+  if (look->lists && now >= routes_due()) {
     look->listing.routes.emplace();
+    listed_after_ = look->listing.after;
     if (routes_doubted_ || look->thorough) look->surroundings.emplace();
     routes_listed_ = now;
     routes_doubted_ = false;
   }
+  if (!look->lists) routes_listed_ = now;
   looked_ = now;
   if (look->thorough) due_ = now + kThoroughInterval;
   worker_.start([this, look] { take_look(*look); },
@@ -141,6 +145,7 @@ void Interfaces::start_look(Time now) {
 // On the thread.
 void Interfaces::take_look(Look& look) {
   look.outcome = look.thorough ? setup_.look(look.wishes) : setup_.glance(look.wishes);
+  if (!look.lists) return;
   look.listing.read(netlink_);
   if (!look.listing.routes) return;
   const Duration before = thread_time();
@@ -162,7 +167,7 @@ void Interfaces::on_look(Look& look, const std::string& error) {
   if (look.surroundings) follow(std::move(*look.surroundings));
   kernel_.routes.lead_to_hub_from(networks_that_would_miss_phones());
   follow(std::move(look.outcome.state), look.breaks);
-  kernel_.routes.compare(std::move(look.listing));
+  if (look.lists) kernel_.routes.compare(std::move(look.listing));
 }
 
 // The last daemon's programs drop what comes by an interface that they do not know, so no neighbour is met

@@ -7,7 +7,7 @@
 
 namespace tidemesh::os {
 
-// Keeps the kernel as it is wanted, by comparing the two after any notice or refusal, and every few seconds.
+// Keeps the kernel as it is wanted, by comparing the two after any notice, refusal or change.
 // A thread sets up the interfaces and lists the rest, since each of those waits for the kernel's routing
 // lock.
 class Interfaces {
@@ -55,6 +55,7 @@ class Interfaces {
     Notices::Breaks breaks;
     InterfaceSetup::Wishes wishes;
     bool thorough = false;
+    bool lists = false;
     InterfaceSetup::Outcome outcome;
     Listing listing;
     std::optional<Surroundings> surroundings;  // which change only with a notice
@@ -89,6 +90,7 @@ class Interfaces {
   std::optional<Time> looked_;  // when the last look began
   Time due_;                    // the next thorough one
   Time routes_listed_;
+  Netlink::Batch listed_after_ = 0;
   Duration listing_cost_{};
   bool in_charge_ = false;
   bool routes_doubted_ = true;

@@ -16,11 +16,24 @@ constexpr uint32_t kLeastIpv6Mtu = 1280;
 
 constexpr unsigned group(rtnetlink_groups number) { return 1U << (number - 1); }
 
-// The daemon must not wake itself for each of its own changes.
-void ignore_sender(const Fd& socket, uint32_t port) {
-  std::array<sock_filter, 4> program{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(nlmsghdr, nlmsg_pid)),
-                                      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, htonl(port), 1, 0),
-                                      BPF_STMT(BPF_RET | BPF_K, UINT32_MAX), BPF_STMT(BPF_RET | BPF_K, 0)}};
+// The daemon must not wake itself for each of its own changes. Nor for what the kernel learns of neighbours
+// and of a bridge's stations: it leaves permanent entries alone, but when their link changes.
+void ignore_routine_changes(const Fd& socket, uint32_t own_port) {
+  constexpr uint32_t kFamily = NLMSG_HDRLEN + offsetof(ndmsg, ndm_family);
+  constexpr auto kEqual = BPF_JMP | BPF_JEQ | BPF_K;
+  std::array<sock_filter, 11> program{{
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(nlmsghdr, nlmsg_pid)),
+      BPF_JUMP(kEqual, htonl(own_port), 8, 0),
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, offsetof(nlmsghdr, nlmsg_type)),
+      BPF_JUMP(kEqual, htons(RTM_DELNEIGH), 1, 0),
+      BPF_JUMP(kEqual, htons(RTM_NEWNEIGH), 0, 4),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kFamily),
+      BPF_JUMP(kEqual, AF_INET6, 0, 3),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(nlmsghdr, nlmsg_pid)),
+      BPF_JUMP(kEqual, 0, 1, 0),
+      BPF_STMT(BPF_RET | BPF_K, UINT32_MAX),
+      BPF_STMT(BPF_RET | BPF_K, 0),
+  }};
   set_option(socket, SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{program.size(), program.data()});
 }
 
@@ -31,9 +44,9 @@ Notices::Notices(EventLoop& loop, const Netlink& own, std::function<void(bool)> 
       of_links_(RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR),
       of_others_(group(RTNLGRP_IPV4_ROUTE) | group(RTNLGRP_IPV6_ROUTE) | group(RTNLGRP_IPV4_RULE) |
                  group(RTNLGRP_IPV6_RULE) | group(RTNLGRP_NEXTHOP) | group(RTNLGRP_TC) |
-                 group(RTNLGRP_IPV4_NETCONF) | group(RTNLGRP_IPV6_NETCONF)),
+                 group(RTNLGRP_NEIGH) | group(RTNLGRP_IPV4_NETCONF) | group(RTNLGRP_IPV6_NETCONF)),
       of_firewalls_(open_netfilter(1U << (NFNLGRP_NFTABLES - 1))) {
-  ignore_sender(of_others_.fd(), own.port());
+  ignore_routine_changes(of_others_.fd(), own.port());
   loop.watch(of_links_.fd(), [this] {
     if (!of_links_.drain([this](const nlmsghdr& notice) { on_link_notice(notice); })) breaks_.unknown = true;
     on_notice_(true);
