@@ -64,7 +64,11 @@ class Daemon final : Host, os::Interfaces::Listener {
   bool id_outdated() const { return identity_.hardware() != hardware_; }
   void follow_identity(Time now);
   void replace_router();
+  void turn(bool chores);
+  bool has_chores(Time now);
   Time poll();
+  Time poll_router();
+  Time poll_clients();
   void on_signal();
   void begin_stop();
   void on_station(Time arrived, Mac phone, StationEvent event);
@@ -110,6 +114,9 @@ class Daemon final : Host, os::Interfaces::Listener {
   uint64_t unsent_access_ = 0;
   Supervisor supervisor_;
   Time stop_at_ = kNever;
+  Time chores_done_;
+  Time chores_due_;
+  uint32_t admin_revision_ = 0;  // at the last chores
   bool told_to_stop_ = false;
   os::Worker reloader_{loop_};
   bool reload_wanted_ = false;

@@ -9,7 +9,7 @@ AccessSocket::AccessSocket(EventLoop& loop, const Fd& filter, std::function<void
     : socket_(AF_PACKET, SOCK_RAW), handler_(std::move(handler)) {
   set_option(socket_.fd(), SOL_SOCKET, SO_ATTACH_BPF, filter.get());
   set_option(socket_.fd(), SOL_PACKET, PACKET_IGNORE_OUTGOING, 1);
-  loop.watch(socket_.fd(), [this, &loop] { loop.note_unread(socket_.receive(handler_)); });
+  loop.watch_packets(socket_.fd(), [this, &loop] { loop.note_unread(socket_.receive(handler_)); });
 }
 
 void AccessSocket::set_link(int index) {

@@ -69,7 +69,7 @@ MeshSocket::MeshSocket(DatagramSocket& socket, EventLoop& loop, Netlink& netlink
   check(bind_to(routine_.fd(), babel_at({})), "cannot share UDP port 6696");
   // Multicast is offered to both sockets, and unicast to the one that this picks: the first.
   attach_filter(routine_.fd(), SO_ATTACH_REUSEPORT_CBPF, {BPF_STMT(BPF_RET | BPF_K, 0)});
-  loop.watch(urgent_.fd(), [this] { read(urgent_); });
+  loop.watch_packets(urgent_.fd(), [this] { read(urgent_); });
 }
 
 void MeshSocket::read(DatagramSocket& socket) {

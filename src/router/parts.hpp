@@ -64,6 +64,7 @@ class Router::Parts final : babel::Speaker::Listener,
   roaming::Challenges challenges{
       context, table, eras, mesh, server, leases, std::bind_front(&roaming::Presence::names, &presence)};
   roaming::NextRadios next_radios{context, mesh};
+  uint32_t admin_messages = 0;
 
  private:
   using NeighbourId = babel::NeighbourId;

@@ -105,6 +105,10 @@ admin::Admin& Router::admin(Time now) { return parts_->at(now).admin; }
 
 const admin::Admin& Router::admin() const { return parts_->admin; }
 
+uint32_t Router::admin_revision() const {
+  return parts_->admin_messages + static_cast<uint32_t>(parts_->admin.records.lasting_revision());
+}
+
 StatusView Router::status() const {
   const Parts& parts = *parts_;
   const Context& context = parts.context;

@@ -82,6 +82,8 @@ class Router {
   // For an operator's questions and orders, which are inputs like the others.
   admin::Admin& admin(Time now);
   const admin::Admin& admin() const;
+  // Changes with each of the operator's messages and lasting records.
+  uint32_t admin_revision() const;
 
   StatusView status() const;
   std::vector<NeighbourView> neighbours() const;

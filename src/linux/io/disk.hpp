@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "linux/io/watched_file.hpp"
 #include "linux/io/worker.hpp"
 

@@ -14,13 +14,20 @@ void EventLoop::control(int operation, const Fd& fd, uint32_t events) {
 
 void EventLoop::watch(const Fd& fd, Handler handler) {
   control(EPOLL_CTL_ADD, fd, EPOLLIN);
-  handlers_[fd.get()] = std::move(handler);
+  watches_.resize(std::max<size_t>(watches_.size(), fd.get() + 1));
+  watches_[fd.get()] = {std::move(handler)};
+}
+
+void EventLoop::watch_packets(const Fd& fd, Handler handler) {
+  watch(fd, std::move(handler));
+  watches_[fd.get()].stirs = false;
 }
 
 void EventLoop::set_events(const Fd& fd, uint32_t events) { control(EPOLL_CTL_MOD, fd, events); }
 
 void EventLoop::forget(const Fd& fd) {
-  if (handlers_.erase(fd.get()) != 0) control(EPOLL_CTL_DEL, fd, 0);
+  const auto place = static_cast<size_t>(fd.get());
+  if (place < watches_.size() && std::exchange(watches_[place], {}).handler) control(EPOLL_CTL_DEL, fd, 0);
 }
 
 void EventLoop::wait(Time deadline) {
@@ -43,10 +50,10 @@ void EventLoop::wait(Time deadline) {
 
 void EventLoop::run_handlers() {
   for (const epoll_event& event : std::span(events_).first(ready_)) {
-    const auto found = handlers_.find(event.data.fd);
-    if (found == handlers_.end()) continue;
-    const Handler handler = found->second;
-    handler();
+    const Watch watch = watches_[event.data.fd];
+    if (!watch.handler) continue;
+    stirred_ |= watch.stirs;
+    watch.handler();
   }
 }
 

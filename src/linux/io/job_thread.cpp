@@ -16,13 +16,9 @@ void JobThread::add(std::function<void()> job) {
   changed_.wait(lock, [this] { return jobs_.size() < kMaxJobs; });
   if (jobs_.empty()) busy_since_ = std::chrono::steady_clock::now();
   jobs_.push_back(std::move(job));
+  idle_ = false;
   lock.unlock();  // or the thread would wake only to wait for it
   changed_.notify_all();
-}
-
-bool JobThread::idle() const {
-  const std::lock_guard lock(mutex_);
-  return jobs_.empty();
 }
 
 void JobThread::wait(std::chrono::steady_clock::duration patience) {
@@ -45,6 +41,7 @@ void JobThread::work() {
     job();
     lock.lock();
     jobs_.pop_front();
+    idle_ = jobs_.empty();
     changed_.notify_all();
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <condition_variable>
 #include <deque>
@@ -22,7 +23,7 @@ class JobThread {
 
   // Waits only while kMaxJobs are left. The job must not throw.
   void add(std::function<void()> job);
-  bool idle() const;
+  bool idle() const { return idle_; }
   // Returns when no job is left, or the thread has been busy for `patience`. A job must not call these two.
   void wait(std::chrono::steady_clock::duration patience);
   void finish();
@@ -30,7 +31,8 @@ class JobThread {
  private:
   void work();
 
-  mutable std::mutex mutex_;
+  std::atomic<bool> idle_ = true;  // every turn of the loop asks
+  std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<std::function<void()>> jobs_;  // the first is running
   std::chrono::steady_clock::time_point busy_since_;
