@@ -67,7 +67,7 @@ def test_whatever_differs_is_put_right(net: Network, routes: str) -> None:
         ["sysctl net.ipv4.conf.br-guest.forwarding=0"],
         ["sysctl net.ipv6.conf.all.forwarding=0"],
         ["sysctl net.ipv6.conf.to-r1.forwarding=0"],
-        ["sysctl net.ipv4.conf.to-r1.accept_local=0"],  # which has no notice, and nor has the next
+        ["sysctl net.ipv4.conf.to-r1.accept_local=0"],  # which has no notice
         ["ip -6 neighbour flush nud permanent to fe80::/10"],
         ["sysctl net.ipv6.conf.tidemesh0.disable_ipv6=1"],
         ["ip -4 address flush dev br-guest"],

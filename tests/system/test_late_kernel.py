@@ -110,10 +110,8 @@ def test_an_idle_router_leaves_the_routing_lock_alone(net: Network) -> None:
     net.start(router, other)
     with traced(router, "-f", "-e", "trace=sendto,openat") as record:
         def last_look() -> str:
-            looks = record.read_text().split("RTM_GETNEIGH")
+            looks = record.read_text().split("to-r1/accept_local")
             return looks[-2] if len(looks) > 2 else "RTM_GETLINK"
 
-        locked = ["RTM_GETLINK", "RTM_GETTFILTER", "RTM_GETNEXTHOP"]
-        wait_for("a look with no lock", lambda: not any(call in last_look() for call in locked), timeout=35)
-        assert "accept_local" in last_look()
+        wait_for("a look that lists nothing", lambda: "RTM_GET" not in last_look(), timeout=35)
         assert ', "/proc/sys/net' not in last_look()
