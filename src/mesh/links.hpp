@@ -4,6 +4,7 @@
 
 #include "babel/speaker.hpp"
 #include "base/token_bucket.hpp"
+#include "mesh/audience.hpp"
 
 namespace tidemesh::mesh {
 
@@ -48,7 +49,7 @@ class Links {
   std::vector<RouterId> opening() const { return speaker_.opening(); }
   // Each repair counts as the loss of one of these. The previous batch goes along, if that is cheaper than
   // its repairs would be.
-  void send_batch(Bytes batch, Bytes previous, Urgency urgency);
+  void send_batch(Bytes batch, Bytes previous, Audience woken);
 
   // A unicast to the neighbour is about to leave, so another would share its headers.
   bool frame_going(NeighbourId neighbour) const {

@@ -13,11 +13,11 @@ constexpr uint8_t kStrugglingAfter = 2;
 
 }  // namespace
 
-void Outbox::send(const Batch& batch, Urgency urgency) {
+void Outbox::send(const Batch& batch, Audience woken) {
   for (auto& [neighbour, repairs] : repairs_) repairs.repaired.reset(next_ % kRingSize);
   ring_[next_++ % kRingSize].emplace(batch, context_.now);
   const KeptBatch* previous = find(batch.number - 1);
-  links_.send_batch(encode(batch), previous ? encode(previous->at(context_.now)) : Buffer(), urgency);
+  links_.send_batch(encode(batch), previous ? encode(previous->at(context_.now)) : Buffer(), woken);
   links_.set_beacon(encode(StreamEnd{next_}));
 }
 

@@ -20,7 +20,7 @@ class Outbox {
   Sequence next() const { return next_; }
   // `batch` carries the number next(). A lost last batch leaves no gap to notice, so Hellos carry the number
   // too.
-  void send(const Batch& batch, Urgency urgency = Urgency::routine);
+  void send(const Batch& batch, Audience woken = 0);
 
   void on_request(NeighbourId neighbour, const Request& request);
   void remove(NeighbourId neighbour) { repairs_.erase(neighbour); }
