@@ -58,6 +58,29 @@ std::optional<records::Stamp> signers_clock(const Json& request) {
   return records::Stamp{1ms * time, records::Stamp::kTrue};
 }
 
+std::vector<records::SingleSetting> singles_to_set(const Json& request) {
+  const std::string pattern = request.value("on", "*");
+  if (pattern.empty() || pattern.find_first_of("\t\n[") != std::string::npos || pattern.size() > kLongestName)
+    throw std::invalid_argument("--on takes a router's name, in which * and ? are wildcards");
+  std::map<std::string, records::SingleSetting> by_key;
+  for (const std::string& word : request.at("settings").get<std::vector<std::string>>()) {
+    std::optional<records::SingleSetting> single = records::SingleSetting::of_text({}, pattern + '\t' + word);
+    // Text needs no quotes, which the shell would take off.
+    if (single && !single->value.empty() && !Json::accept(single->value) &&
+        single->value.find_first_of("['\"") != 0)
+      single = records::SingleSetting::of_text(
+          {}, fmt::format("{}\t{}='{}'", pattern, single->key, single->value));
+    if (!single)
+      throw std::invalid_argument(fmt::format(R"("{:.40}" is not KEY=VALUE, on one line of up to {} bytes)",
+                                              word, records::SingleSetting::kLongestText));
+    by_key[single->key] = *single;
+  }
+  if (by_key.empty()) throw std::invalid_argument("there is nothing to set");
+  std::vector<records::SingleSetting> singles;
+  std::ranges::transform(by_key, std::back_inserter(singles), [](const auto& each) { return each.second; });
+  return singles;
+}
+
 Answer list_records(const records::RecordSet& records) {
   const auto all = std::make_shared<const std::vector<Record>>(records.lasting());
   return paged(all->size(), [all](size_t index) { return line_of({{"record", hex_of((*all)[index])}}); });

@@ -3,6 +3,7 @@
 #include "admin/membership.hpp"
 #include "commands/replies.hpp"
 #include "records/bans.hpp"
+#include "records/district_settings.hpp"
 
 // The daemon's side of a signed order. It only drafts the records, and tidemeshctl signs them and hands them
 // in, so no router sees the secret.
@@ -24,6 +25,8 @@ bool wants_drafts(const Json& request, const Settings& settings);
 Json drafts_of(records::RecordSet& records, const std::function<void()>& give_order);
 // A signed order is dated by the operator's clock, which no blackout stops.
 std::optional<records::Stamp> signers_clock(const Json& request);
+// Those that `set` asks for, with no time. Throws std::invalid_argument if one is not KEY=VALUE.
+std::vector<records::SingleSetting> singles_to_set(const Json& request);
 // All that `enrol` and `revoke` must know.
 Answer list_records(const records::RecordSet& records);
 // Throws std::invalid_argument at the first that is not taken.

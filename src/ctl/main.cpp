@@ -33,7 +33,7 @@ int print_answer(const Options& options, const std::vector<Json>& lines) {
   const std::string command = options.request["command"];
   const bool single = command == "status" || command == "metrics" || command == "history" ||
                       command == "switch" || command == "admit" || command == "unadmit" ||
-                      command == "captive" || command == "report";
+                      command == "captive" || command == "report" || command == "set";
   if (command == "topology") {
     fmt::print("{}\n", ctl::network_graph(lines).dump(options.json ? -1 : 2));
   } else if (options.json || command == "captive") {
@@ -79,6 +79,18 @@ int update(const Options& options) {
   return !progress.is_null() && progress.at("stopped") == true ? 1 : 0;
 }
 
+std::vector<Json> settings_of(const Options& options) {
+  std::vector<Json> lines;
+  const Json request{{"command", "show"}, {"what", options.request["what"]}};
+  shell::ask(shell::reach_daemon(options.socket), request, [&](const Json& router) {
+    if (router.at("status").is_null()) throw std::runtime_error("that router did not answer");
+    lines.push_back({{"name", router.at("name")},
+                     {"id", router.at("id")},
+                     {"settings", router.at("status").at("settings")}});
+  });
+  return lines;
+}
+
 int run(Options options) {
   const std::string command = options.request["command"];
   if (command == "update") return update(options);
@@ -100,9 +112,10 @@ int run(Options options) {
     flush_output();
     return 0;
   }
-  if (command == "enrol" || command == "revoke") {
+  if (command == "enrol" || command == "revoke" || command == "set") {
     if (options.operator_key.empty()) throw std::invalid_argument(command + " needs --operator-key FILE");
     const ctl::Signer signer(options.socket, options.operator_key);
+    if (command == "set") return print_answer(options, signer.set(options.request));
     const auto routers = options.request.value("routers", std::vector<std::string>());
     return print_answer(options, command == "enrol"
                                      ? signer.enrol(routers)
@@ -110,6 +123,7 @@ int run(Options options) {
   }
   if (!options.operator_key.empty() && (command == "ban" || command == "unban" || command == "switch"))
     return print_answer(options, ctl::Signer(options.socket, options.operator_key).order(options.request));
+  if (command == "settings") return print_answer(options, settings_of(options));
   if (command == "find") options.request["exits"] = true;
   // Names may have to be gathered, which a script that reads ids does not need.
   if (!options.json &&
@@ -162,6 +176,17 @@ void declare_commands(CLI::App& app, Json& request) {
                           "Any router's radios, links and faults, and the likeliest cause of bad service"),
        "what", "Its name or id")
       ->required();
+  text(app.add_subcommand("settings", "Any router's settings in force, and where each came from"), "what",
+       "Its name or id")
+      ->required();
+  CLI::App* set = app.add_subcommand("set", "Change settings at every router, with no restart");
+  set->add_option_function<std::vector<std::string>>(
+         "settings", [&](const auto& words) { request["settings"] = words; },
+         "KEY=VALUE as in tidemesh.toml, or KEY= to take one back")
+      ->required();
+  set->add_option_function<std::string>(
+      "--on", [&](const std::string& pattern) { request["on"] = pattern; },
+      "Only at routers with such a name, as 'pier-*'");
   app.add_subcommand("top", "The phones and routers that use the most");
   app.add_subcommand("topology", "Routers and links, as a NetJSON NetworkGraph");
   text(app.add_subcommand("find", "Where a phone is, since when, and which borders it leaves by"), "what",

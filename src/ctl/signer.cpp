@@ -171,6 +171,28 @@ std::vector<Json> Signer::order(Json request) const {
   return std::vector<Json>(answer.empty() ? 0 : 1, answer);
 }
 
+std::vector<Json> Signer::set(const Json& request) const {
+  const std::vector<records::SingleSetting> fresh = shell::singles_to_set(request);
+  const auto is_replaced = [&](const records::SingleSetting& old) {
+    return old.pattern == fresh.front().pattern;
+  };
+  Duration now = std::chrono::floor<std::chrono::milliseconds>(shell::wall_now().time_since_epoch());
+  for (const auto& [subject, old] : singles_in(known_records(), key_, is_replaced))
+    now = std::max(now, old.signed_at + 1ms);
+  if (now >= records::kLastReading) refuse("the clock of the computer that signs is not set");
+  const std::vector<Json> answer = ask(request);
+  const auto takes_back = [](const records::SingleSetting& single) { return single.value.empty(); };
+  if (answer.at(0).at("in_reach") == 0 && answer[0].at("unheard") == 0 &&
+      !std::ranges::all_of(fresh, takes_back))
+    refuse("no router is known here by a name like '{}'; `routers` lists them", fresh.front().pattern);
+  std::vector<Record> all;
+  for (const records::SingleSetting& single : fresh)
+    std::ranges::copy(records::settings_records({now, single.text()}, single.subject()),
+                      std::back_inserter(all));
+  sign_and_send(std::move(all));
+  return answer;
+}
+
 std::vector<Json> Signer::enrol(const std::vector<std::string>& ids) const {
   const std::vector<Record> known = known_records();
   const uint32_t version = version_after(known);

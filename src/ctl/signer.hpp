@@ -13,6 +13,7 @@ class Signer {
 
   // A ban, an unban or a switch.
   std::vector<Json> order(Json request) const;
+  std::vector<Json> set(const Json& request) const;
   // With no ids, every router that has never been enrolled.
   std::vector<Json> enrol(const std::vector<std::string>& ids) const;
   std::vector<Json> revoke(const std::vector<std::string>& routers, bool force) const;

@@ -352,6 +352,14 @@ std::string format_shown(const Json& router) {
   return text + fmt::format("\nThe likeliest cause is the {}: {}\n", part, cell(cause.at("detail")));
 }
 
+std::string format_settings(const Json& router) {
+  std::vector<Row> rows{{"KEY", "VALUE", "FROM"}};
+  for (const auto& each : router.at("settings").items())
+    rows.push_back(
+        {harmless(each.key()), harmless(each.value().at("value").dump()), cell(each.value().at("from"))});
+  return aligned(rows);
+}
+
 std::string format_list(const std::string& command, const std::vector<Json>& lines) {
   struct Table {
     Row heading;
@@ -534,10 +542,14 @@ std::string format_answer(const std::string& command, const std::vector<Json>& l
   if (command == "top") return format_top(lines);
   if (command == "report") return format_report(lines.at(0));
   if (command == "trace") return format_trace(lines);
-  if (command != "find" && command != "show") return format_list(command, lines);
+  if (command == "set")
+    return fmt::format("Signed and saved, for {} in reach, and {} that will follow on returning.\n",
+                       counted(lines.at(0).at("in_reach"), "router"), cell(lines.at(0).at("unheard")));
+  const std::map<std::string, std::string (*)(const Json&)> blocks{
+      {"find", format_found}, {"show", format_shown}, {"settings", format_settings}};
+  if (!blocks.contains(command)) return format_list(command, lines);
   std::string text;
-  for (const Json& each : lines)
-    text += (text.empty() ? "" : "\n") + (command == "find" ? format_found : format_shown)(each);
+  for (const Json& each : lines) text += (text.empty() ? "" : "\n") + blocks.at(command)(each);
   return text;
 }
 

@@ -1,11 +1,14 @@
 #include "daemon/config.hpp"
 
+#include <fmt/ranges.h>
+#include <fnmatch.h>
 #include <net/if.h>
 #include <strings.h>
 #include <sys/stat.h>
 #include <zlib.h>
 
 #include <charconv>
+#include <nlohmann/json.hpp>
 
 #include "daemon/config_file.hpp"
 #include "daemon/heard_settings.hpp"
@@ -65,6 +68,18 @@ constexpr auto kSetUpKeys = std::to_array<std::string_view>(
 constexpr auto kKeysForPhones =
     std::to_array<std::string_view>({"lease_s", "dns", "portal", "portal_page", "portal_prefixes",
                                      "open_ports", "open_prefixes", "inbound_from", "isolate_phones"});
+
+// The others that `set` takes. Those that reload and are in no list are keys, or name a machine's files.
+constexpr auto kKeysOfRouters = std::to_array<std::string_view>({"position", "log_movements", "drain_ms"});
+constexpr auto kKeysOnTrial = std::to_array<std::string_view>(
+    {"link_kbps", "nat", "uplink_preference", "uplink_kbps", "uplink_check", "uplink_interval_ms"});
+
+std::vector<std::string_view> keys_to_set() {
+  std::vector<std::string_view> keys(kKeysForPhones.begin(), kKeysForPhones.end());
+  std::ranges::copy(kKeysOfRouters, std::back_inserter(keys));
+  std::ranges::copy(kKeysOnTrial, std::back_inserter(keys));
+  return keys;
+}
 
 constexpr size_t kMaxKeys = 4;
 
@@ -190,20 +205,11 @@ void read_identity(const ConfigFile& file, Settings& settings) {
     if (settings.name.size() > kLongestName)
       value->refuse(fmt::format("is longer than {} bytes", kLongestName));
   }
-  if (const auto value = file.find("position")) {
-    const std::vector<Value> degrees = value->list(2);
-    if (degrees.size() != 2) value->refuse("must be a latitude and a longitude, such as [53.54, 9.98]");
-    settings.position = Position::at(degrees[0].decimal(-90, 90), degrees[1].decimal(-180, 180));
-  }
   if (const auto value = file.find("management")) {
     settings.management = prefix_in(*value, false);
     if (settings.management->length != 64) value->refuse(R"(must be a /64, such as "fd5e:7a1d:e000::/64")");
     if (settings.pool.ipv6 && settings.pool.ipv6->contains(*settings.management))
       value->refuse("is inside the phones' ipv6 prefix");
-  }
-  if (const auto value = file.find("uplink_preference")) {
-    if (!file.find("uplink")) value->refuse("is only for a router with an uplink");
-    settings.uplink_preference = value->number(1, 255);
   }
 }
 
@@ -222,16 +228,12 @@ Settings read_settings(const ConfigFile& file) {
   if (const auto value = file.find("routes")) {
     settings.routes = value->one_of({"plain", "anchored"}) == 0 ? RouteMode::plain : RouteMode::anchored;
   }
-  if (const auto value = file.find("link_kbps")) settings.link_kbps = value->number(64, 100'000'000);
   return settings;
 }
 
 void read_what_phones_are_told(const ConfigFile& file, Settings& settings) {
-  const auto lease = file.find("lease_s");
-  settings.lease = lease ? Seconds(lease->number(4, kLongestLease.count())) : Settings().lease;
-  settings.dns.clear();
-  settings.dns6.clear();
-  settings.portal.clear();
+  if (const auto value = file.find("lease_s"))
+    settings.lease = Seconds(value->number(4, kLongestLease.count()));
   if (const auto value = file.find("dns")) {
     for (const Value& item : value->list(8)) {
       const Prefix resolver = resolver_in(item, settings);
@@ -427,26 +429,75 @@ uint32_t checksum_of(const ConfigFile& file, const std::vector<Key>& keys) {
   return sum;
 }
 
-// It sets anew all that follows from kKeysForPhones.
-void read_keys_for_phones(const ConfigFile& file, Config& config) {
-  read_what_phones_are_told(file, config.settings);
-  config.open_ports = read_open_ports(file, config.settings);
+// All that follows from keys_to_set(), for a Config that has their defaults.
+void read_keys_to_set(const ConfigFile& file, Config& config) {
+  Settings& settings = config.settings;
+  read_what_phones_are_told(file, settings);
+  config.open_ports = read_open_ports(file, settings);
   config.border = read_border_policy(file);
   config.border.open_ports = config.open_ports;
-  config.garden = read_garden_policy(file, config.settings);
+  settings.translates = config.border.nat;
+  config.garden = read_garden_policy(file, settings);
   std::ranges::copy(config.garden.prefixes, std::back_inserter(config.border.open_prefixes));
-  const auto isolate = file.find("isolate_phones");
-  config.isolate_phones = isolate ? isolate->flag() : Config().isolate_phones;
+  config.uplink_check = read_uplink_check(file);
+  if (const auto value = file.find("isolate_phones")) config.isolate_phones = value->flag();
+  if (const auto value = file.find("position")) {
+    const std::vector<Value> degrees = value->list(2);
+    if (degrees.size() != 2) value->refuse("must be a latitude and a longitude, such as [53.54, 9.98]");
+    settings.position = Position::at(degrees[0].decimal(-90, 90), degrees[1].decimal(-180, 180));
+  }
+  if (const auto value = file.find("link_kbps")) settings.link_kbps = value->number(64, 100'000'000);
+  if (const auto value = file.find("uplink_preference")) {
+    if (!file.find("uplink")) value->refuse("is only for a router with an uplink");
+    settings.uplink_preference = value->number(1, 255);
+  }
+  if (const auto value = file.find("log_movements")) config.log_movements = value->flag();
+  if (const auto value = file.find("drain_ms"))
+    config.drain = std::chrono::milliseconds(value->number(0, 60'000));
   config.file = std::make_shared<const ConfigFile>(file);
+}
+
+// The less a pattern leaves open, the more it counts, and among equals the later.
+auto rank_of(const records::SingleSetting& single) {
+  const size_t fixed =
+      std::ranges::count_if(single.pattern, [](char each) { return each != '*' && each != '?'; });
+  return std::tuple(fixed, fixed == single.pattern.size(), single.signed_at, single.pattern);
+}
+
+// As they are for a router of that name.
+Config with_overrides(const Config& config, ConfigFile file, const records::DistrictSettings& district,
+                      const std::string& name) {
+  if (district.signed_at > config.signed_at) {
+    file.override_in_part(ConfigFile::of_text("the district's settings", district.text),
+                          [](std::string_view key) { return std::ranges::count(kKeysForPhones, key) != 0; });
+  }
+  std::vector<records::SingleSetting> singles;
+  for (const auto& [subject, single] : district.singles) {
+    if (!single.value.empty() && matches(single.pattern, name) &&
+        std::ranges::count(keys_to_set(), single.key) != 0 &&
+        (file.find("uplink") || !single.key.starts_with("uplink")))
+      singles.push_back(single);
+  }
+  std::ranges::sort(singles, {}, rank_of);
+  for (const records::SingleSetting& single : singles) {
+    file.override_in_part(
+        ConfigFile::of_text(fmt::format("set --on '{}'", single.pattern), single.key + '=' + single.value),
+        [own = single.key](std::string_view key) { return key == own; });
+  }
+  Config fresh = *config.defaults;
+  read_keys_to_set(file, fresh);
+  fresh.settings.name = config.settings.name;
+  fresh.interfaces = config.interfaces;
+  fresh.signed_at = config.signed_at;
+  fresh.defaults = config.defaults;
+  return fresh;
 }
 
 Config config_in(const ConfigFile& file) {
   Config config{.settings = read_settings(file),
                 .named = file.find("name").has_value(),
                 .interfaces = read_roles(file),
-                .uplink_check = read_uplink_check(file)};
-  read_keys_for_phones(file, config);
-  config.settings.translates = config.border.nat;
+                .file = std::make_shared<const ConfigFile>(file)};
   if (const auto value = file.find("forwarding"); value && value->one_of({"bpf", "netlink"}) == 1)
     value->refuse("the \"netlink\" back end was removed in 0.5; delete this line");
   if (const auto value = file.find("hostapd_files")) {
@@ -468,13 +519,12 @@ Config config_in(const ConfigFile& file) {
   }
   if (const auto value = file.find("history_days"))
     config.history = std::chrono::days(value->number(0, 3660));
-  if (const auto value = file.find("log_movements")) config.log_movements = value->flag();
-  if (const auto value = file.find("drain_ms"))
-    config.drain = std::chrono::milliseconds(value->number(0, 60'000));
   if (const auto value = file.find("key_file")) config.key_file = value->path();
+  config.checksum = checksum_of(file, config.settings.keys);
+  config.defaults = std::make_shared<const Config>(config);
+  read_keys_to_set(file, config);
   // No default would do: the district has no resolver, and the choice of a public one is the operator's.
   if (!config.interfaces.access.empty()) file.require("dns", R"(["9.9.9.9"])");
-  config.checksum = checksum_of(file, config.settings.keys);
   return config;
 }
 
@@ -506,20 +556,66 @@ Config read_config(const std::string& path, const std::string& original) {
 }
 
 Config with_district_settings(Config config, const records::DistrictSettings& district) {
-  if (district.signed_at <= config.signed_at) return config;
-  config.signed_at = district.signed_at;
-  config.misfit.clear();
   try {
-    ConfigFile file = *config.file;
-    file.override_in_part(ConfigFile::of_text("the district's settings", district.text),
-                          [](std::string_view key) { return std::ranges::count(kKeysForPhones, key) != 0; });
-    Config fresh = config;
-    read_keys_for_phones(file, fresh);
-    return fresh;
+    return with_overrides(config, *config.defaults->file, district, config.settings.name);
   } catch (const ConfigError& error) {
     config.misfit = error.what();
     return config;
   }
+}
+
+bool matches(const std::string& pattern, const std::string& name) {
+  return fnmatch(pattern.c_str(), name.c_str(), FNM_NOESCAPE) == 0;
+}
+
+bool may_cut_off(std::string_view key) { return std::ranges::count(kKeysOnTrial, key) != 0; }
+
+void check_singles(const Config& config, const records::DistrictSettings& district,
+                   std::span<const records::SingleSetting> fresh) try {
+  // A pattern stands for its routers, since it is matched by itself and by wider ones.
+  std::set<std::string> names;
+  for (const records::SingleSetting& single : fresh) {
+    if (std::ranges::count(keys_to_set(), single.key) == 0)
+      throw std::invalid_argument(fmt::format(R"("{}" {}; the keys to set are {})", single.key,
+                                              std::ranges::count(kKeys, single.key) == 0
+                                                  ? "is no key"
+                                                  : "needs a bundle, or a change to each router's file",
+                                              fmt::join(keys_to_set(), ", ")));
+    names.insert(single.pattern);
+  }
+  // A portal's keys depend on each other.
+  for (const auto& [subject, single] : district.singles) {
+    if (single.key.starts_with("portal")) names.insert(single.pattern);
+  }
+  ConfigFile border = *config.defaults->file;
+  border.override_in_part(ConfigFile::of_text("", "uplink = 'any'"),
+                          [](std::string_view key) { return key == "uplink"; });
+  for (const std::string& name : names) with_overrides(config, border, district, name);
+} catch (const ConfigError& error) {
+  throw std::invalid_argument(error.what());
+}
+
+nlohmann::json settings_in_force(const Config& config) {
+  const Config& usual = *config.defaults;
+  const nlohmann::json defaults{{"lease_s", usual.settings.lease / 1s},
+                                {"isolate_phones", usual.isolate_phones},
+                                {"log_movements", usual.log_movements},
+                                {"drain_ms", usual.drain / 1ms},
+                                {"link_kbps", usual.settings.link_kbps},
+                                {"nat", usual.border.nat},
+                                {"uplink_preference", usual.settings.uplink_preference},
+                                {"uplink_check", "gateway"},
+                                {"uplink_interval_ms", usual.uplink_check.interval / 1ms}};
+  nlohmann::json all;
+  for (const std::string_view each : kKeys) {
+    const std::string key(each);
+    if (const std::optional<Value> value = config.file->find(each)) {
+      all[key] = {{"value", value->json()}, {"from", value->origin()}};
+    } else if (defaults.contains(key) && (!config.interfaces.uplink.empty() || !key.starts_with("uplink"))) {
+      all[key] = {{"value", defaults.at(key)}, {"from", "the default"}};
+    }
+  }
+  return all;
 }
 
 UpdateSettings read_settings_for_update(const std::string& path) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
 #include <stdexcept>
 
 #include "border/uplink.hpp"
@@ -50,8 +51,10 @@ struct Config {
   std::string key_file;  // empty with no authentication
 
   std::shared_ptr<const ConfigFile> file;  // as it was read, with its overrides
-  Duration signed_at{};                    // the settings for phones, unless they are the file's own
-  std::string misfit;                      // why this router cannot obey those
+  // This one before the keys that the district may set were read, and so before the district's overrides.
+  std::shared_ptr<const Config> defaults;
+  Duration signed_at{};  // the update whose settings are in the file
+  std::string misfit;    // why this router cannot obey the district
 };
 
 // Its text is "FILE:LINE: cause".
@@ -63,8 +66,18 @@ struct ConfigError : std::runtime_error {
 // in use override it, and then the district's as they were last saved.
 Config read_config(const std::string& path, const std::string& original = {});
 
-// Unless it has later ones. This reads no file.
+// In place of any others of the district's. This reads no file.
 Config with_district_settings(Config config, const records::DistrictSettings& district);
+
+// As a shell's wildcards do.
+bool matches(const std::string& pattern, const std::string& name);
+bool may_cut_off(std::string_view key);
+// Throws std::invalid_argument if a router with this one's file could not obey the district, whose settings
+// include the fresh ones.
+void check_singles(const Config& config, const records::DistrictSettings& district,
+                   std::span<const records::SingleSetting> fresh);
+// For each key, its "value" and where that is "from".
+nlohmann::json settings_in_force(const Config& config);
 
 // What the guards go by: these resolvers are open too.
 Config with_former_resolvers(Config config, std::vector<Prefix> former);

@@ -49,6 +49,7 @@ nlohmann::json json_of(const toml::node& value) {
   }
   if (value.is_boolean()) return value.value_or(false);
   if (value.is_integer()) return value.value_or(int64_t{});
+  if (value.is_number()) return value.value_or(0.0);
   return value.value_or(std::string());
 }
 
@@ -80,6 +81,8 @@ std::string read_saved_text(const std::string& path) {
 void Value::refuse(std::string_view cause) const {
   refuse_at(file_->path, node_->source(), fmt::format("{}: {}", key_, cause));
 }
+
+nlohmann::json Value::json() const { return json_of(*node_); }
 
 std::vector<Value> Value::list(size_t most) const {
   if (!is_list()) refuse("must be a list, in [ and ]");

@@ -19,6 +19,9 @@ class Value {
 
   [[noreturn]] void refuse(std::string_view cause) const;
 
+  nlohmann::json json() const;
+  const std::string& origin() const { return file_->path; }
+
   bool is_list() const { return node_->is_array(); }
   std::vector<Value> list(size_t most) const;
   bool flag() const;

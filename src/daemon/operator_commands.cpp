@@ -185,6 +185,7 @@ std::optional<Reply> OperatorCommands::on_request(const std::string& command, co
   if (command == "ban") return ban(request);
   if (command == "unban")
     return give_order(request, {}, [&] { bans_.lift(mac_in(request), signers_clock(request)); });
+  if (command == "set") return check_set(request);
   if (command == "records") return records_once_caught_up(request);
   if (command == "signed") return take_signed_order(request);
   return admissions_.on_request(command, request);
@@ -213,6 +214,38 @@ Reply OperatorCommands::take_signed_order(const Json& request) {
   bans_.poll();
   if (request.value("more", false)) return {once(std::string(kEnd))};
   return once_saved(once(std::string(kEnd)));
+}
+
+// tidemeshctl makes the records, once this has found nothing wrong.
+Reply OperatorCommands::check_set(const Json& request) {
+  const records::RecordSet& records = admin().records;
+  if (!check_signer(request, config_.settings)) throw std::invalid_argument("the signer is missing");
+  const std::vector<records::SingleSetting> fresh = singles_to_set(request);
+  records::DistrictSettings district =
+      settings_signed_after(records, {}).value_or(records::DistrictSettings());
+  // They were checked as they came, and to do that again would hold up handovers.
+  singles_in(records.all_of(records::Kind::settings), {}, [&](const records::SingleSetting& single) {
+    district.singles[single.subject()] = single;
+    return false;
+  });
+  for (const records::SingleSetting& single : fresh) {
+    if (single.value.empty() && !district.singles.contains(single.subject()))
+      throw std::invalid_argument(fmt::format("{} has not been set on '{}'", single.key, single.pattern));
+    district.singles[single.subject()] = single;
+  }
+  if (district.singles.size() > records::SingleSetting::kMost)
+    throw std::invalid_argument(
+        fmt::format("the district has {} settings, which is the most", records::SingleSetting::kMost));
+  check_singles(config_, district, fresh);
+  return surveyed(false, [this, pattern = fresh.at(0).pattern] {
+    Json counts{{"in_reach", 0}, {"unheard", 0}};
+    const std::shared_ptr<const Roster::List> list = roster_.list();
+    for (const Roster::Entry& entry : list->entries) {
+      if (matches(pattern, entry.row.name))
+        ++counts[entry.up ? "in_reach" : "unheard"].get_ref<Json::number_integer_t&>();
+    }
+    return one_object(counts);
+  });
 }
 
 Reply OperatorCommands::ban(const Json& request) {
@@ -263,6 +296,7 @@ Buffer OperatorCommands::answer_to(const std::string& query) {
   if (word.empty() || (word != config_.settings.name && !is_id(word, id_.hardware()))) return {};
   Json own = whole_status();
   own.erase("counters");
+  own["settings"] = settings_in_force(config_);
   const std::string text = line_of(own);
   return {text.begin(), text.end()};
 }

@@ -70,6 +70,7 @@ class OperatorCommands {
   Reply give_order(const Json& request, Json answer, const std::function<void()>& give);
   Reply records_once_caught_up(const Json& request);
   Reply take_signed_order(const Json& request);
+  Reply check_set(const Json& request);
   Reply ban(const Json& request);
   Answer list_bans() const;
   Reply history(const Json& request);

@@ -69,6 +69,11 @@ void run(Bytes input) {
   // Only signed settings are heard, but a file may hold any.
   router.context.settings.operator_key = public_key_of({{1}});
   assert(!settings_signed_after(router.set, {}));
+  assert(singles_in(router.all(), router.context.settings.operator_key, [](const auto&) {
+           return true;
+         }).empty());
+  const std::string text(input.begin(), input.end());
+  if (const auto single = records::SingleSetting::of_text({}, text)) assert(single->text() == text);
 }
 
 }  // namespace

@@ -65,6 +65,22 @@ TEST_F(DistrictSettingsTest, ARouterWithNoOperatorsKeyTakesNone) {
   EXPECT_FALSE(router.set.hear(signed_parts(kLong).at(0)));
 }
 
+TEST_F(DistrictSettingsTest, ASingleSettingCountsOnlyWholeAndSigned) {
+  const records::SingleSetting single{5s, "pier-*", "portal", std::string(200, 'a')};
+  const auto singles = [&] {
+    return singles_in(router.all(), public_key_of(kOperator), [](const auto&) { return true; });
+  };
+  const std::vector<Record> parts = records::settings_records({5s, single.text()}, single.subject());
+  hear(signed_parts(kLong));
+  hear({signed_with(kOperator, parts.at(0))});
+  EXPECT_TRUE(singles().empty());
+  router.set.merge(signed_with({{2}}, parts.at(1)));
+  EXPECT_TRUE(singles().empty());
+  hear({signed_with(kOperator, parts.at(1))});
+  EXPECT_EQ(singles(), (records::SingleSettings{{single.subject(), single}}));
+  EXPECT_EQ(text_at(router.set), kLong.text);
+}
+
 TEST(DistrictSettings, ANewRouterAwaitsThemFromTheMomentThatItHasANeighbour) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     AdminNet net = town(2, 1, seed,
