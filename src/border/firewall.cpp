@@ -3,8 +3,6 @@
 #include <linux/netfilter/nf_tables.h>
 #include <linux/netfilter/nfnetlink.h>
 
-#include "linux/io/nft.hpp"
-
 namespace tidemesh::os {
 namespace {
 
@@ -19,7 +17,7 @@ Firewall::Firewall(EventLoop& loop)
   loop.watch(notices_.fd(), [this] { read_notices(); });
 }
 
-void Firewall::want(std::string chains) {
+void Firewall::want(FirewallText chains) {
   outdated_ |= chains != chains_;
   chains_ = std::move(chains);
 }
@@ -29,7 +27,8 @@ void Firewall::read_notices() {
   const bool whole = notices_.drain([this](const nlmsghdr& notice) {
     Netlink::split<nfgenmsg>(notice, [&](const nfgenmsg&, const Attributes& attributes) {
       if (NFNL_MSG_TYPE(notice.nlmsg_type) != NFT_MSG_NEWGEN) {
-        touched_ |= attributes.text(NFTA_TABLE_NAME) == kFirewallTable;
+        const std::string table = attributes.text(NFTA_TABLE_NAME);
+        touched_ |= table == kFirewallTable || table == kPortsTable;
       } else if (std::exchange(touched_, false)) {
         ++changes_;
       }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "border/firewall_copy.hpp"
+#include "linux/io/nft.hpp"
 #include "linux/io/worker.hpp"
 #include "linux/kernel/netlink.hpp"
 
@@ -12,7 +13,7 @@ class Firewall {
  public:
   explicit Firewall(EventLoop& loop);
 
-  void want(std::string chains);
+  void want(FirewallText chains);
   // The first load is waited for, so that a border that restarts has its uplink before it takes over.
   Time poll(Time now);
 
@@ -28,7 +29,7 @@ class Firewall {
   void note_outcome(const std::string& error);
 
   Netlink notices_;
-  std::string chains_;
+  FirewallText chains_;
   bool outdated_ = false;
   bool tried_ = false;
   bool loaded_ = false;

@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "admin/management.hpp"
+#include "border/port_blocks.hpp"
 #include "border/uplink_probe.hpp"
 #include "linux/bpf/checks.hpp"
 #include "linux/kernel/exits.hpp"
@@ -360,9 +361,10 @@ void Chains::leaving_check() {
 
 }  // namespace
 
-std::string firewall_chains(const Settings& settings, const std::string& uplink, const BorderPolicy& policy,
-                            const Surroundings& surroundings) {
-  return Chains(settings, uplink, policy, surroundings).take();
+FirewallText firewall_chains(const Settings& settings, const std::string& uplink, const BorderPolicy& policy,
+                             const Surroundings& surroundings) {
+  return {Chains(settings, uplink, policy, surroundings).take(),
+          policy.nat && policy.port_blocks ? port_blocks_table(uplink, surroundings) : ""};
 }
 
 }  // namespace tidemesh::os

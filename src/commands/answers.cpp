@@ -5,19 +5,6 @@
 namespace tidemesh::shell {
 namespace {
 
-// An answer is empty if there is none. The list may be some seconds old, and lack a router that has answered.
-std::vector<std::pair<Roster::Entry, Buffer>> joined(const Roster::List& routers, const Answers& answers) {
-  std::multimap<uint32_t, const Buffer*> unlisted;
-  for (const auto& [router, answer] : answers) unlisted.emplace(router.hardware(), &answer);
-  std::vector<std::pair<Roster::Entry, Buffer>> all;
-  for (const Roster::Entry& entry : routers.entries) {
-    const auto answer = unlisted.extract(entry.row.hardware);
-    all.emplace_back(entry, answer ? *answer.mapped() : Buffer()).first.up |= !answer.empty();
-  }
-  for (const auto& [hardware, answer] : unlisted) all.emplace_back(Roster::Entry{{hardware}, true}, *answer);
-  return all;
-}
-
 // Either end may have reported a link.
 Json links_of(uint32_t hardware, const Roster::List& routers) {
   const std::string id = short_id(hardware);
@@ -45,6 +32,18 @@ Json links_of(uint32_t hardware, const Roster::List& routers) {
 }
 
 }  // namespace
+
+std::vector<std::pair<Roster::Entry, Buffer>> joined(const Roster::List& routers, const Answers& answers) {
+  std::multimap<uint32_t, const Buffer*> unlisted;
+  for (const auto& [router, answer] : answers) unlisted.emplace(router.hardware(), &answer);
+  std::vector<std::pair<Roster::Entry, Buffer>> all;
+  for (const Roster::Entry& entry : routers.entries) {
+    const auto answer = unlisted.extract(entry.row.hardware);
+    all.emplace_back(entry, answer ? *answer.mapped() : Buffer()).first.up |= !answer.empty();
+  }
+  for (const auto& [hardware, answer] : unlisted) all.emplace_back(Roster::Entry{{hardware}, true}, *answer);
+  return all;
+}
 
 Answer lines_by_router(const Roster::List& routers, const Answers& answers,
                        std::function<Json(Reader&)> read) {

@@ -23,6 +23,8 @@ struct Usage {
   auto fields() { return std::tie(kbps, busiest); }
 };
 
+// An answer is empty if there is none. The list may be some seconds old, and lack a router that has answered.
+std::vector<std::pair<Roster::Entry, Buffer>> joined(const Roster::List& routers, const Answers& answers);
 // Each has the router's name, id and state, and the figures that `read` takes from its answer.
 Answer lines_by_router(const Roster::List& routers, const Answers& answers,
                        std::function<Json(Reader&)> read);

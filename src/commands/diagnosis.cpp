@@ -73,11 +73,15 @@ bool is_poor(const Json& reception) {
          at_least(reception.at("lost"), kManyLost);
 }
 
+// The depth is limited because copying a value recurses.
+Json json_from_router(Bytes bytes) {
+  const auto is_shallow = [](int depth, Json::parse_event_t, Json&) { return depth < kDeepest; };
+  return Json::parse(std::string(bytes.begin(), bytes.end()), is_shallow, false);
+}
+
 Json diagnosed(Json line, Bytes status) {
   try {
-    // The depth is limited because copying a value recurses.
-    line["status"] = Json::parse(std::string(status.begin(), status.end()),
-                                 [](int depth, Json::parse_event_t, Json&) { return depth < kDeepest; });
+    line["status"] = json_from_router(status);
     line["cause"] = cause_in(line["status"], line["links"]).value_or(Json());
   } catch (const Json::exception&) {
     line["status"] = nullptr;

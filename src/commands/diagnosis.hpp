@@ -12,4 +12,7 @@ bool is_poor(const Json& reception);
 // service there. A status that is empty or malformed is left null.
 Json diagnosed(Json line, Bytes status);
 
+// Neither an object nor a list if it is malformed.
+Json json_from_router(Bytes bytes);
+
 }  // namespace tidemesh::shell

@@ -53,10 +53,12 @@ Json json_of(const Question& question, const Findings& findings) {
 Answer answer_of(const History::Search& search) {
   if (!search.finished) return failure("this router's disk is too slow to answer");
   if (!search.error.empty()) return failure(search.error);
-  return one_object(json_of(search.question, search.findings));
+  return one_object(history_json(search));
 }
 
 }  // namespace
+
+Json history_json(const History::Search& search) { return json_of(search.question, search.findings); }
 
 Reply ask_history(History& history, const std::variant<Ipv4, Mac>& about, const Json& request) {
   const WallTime now = history.flush();

@@ -64,7 +64,8 @@ std::vector<records::SingleSetting> singles_to_set(const Json& request) {
     throw std::invalid_argument("--on takes a router's name, in which * and ? are wildcards");
   std::map<std::string, records::SingleSetting> by_key;
   for (const std::string& word : request.at("settings").get<std::vector<std::string>>()) {
-    std::optional<records::SingleSetting> single = records::SingleSetting::of_text({}, pattern + '\t' + word);
+    std::optional<records::SingleSetting> single =
+        records::SingleSetting::of_text({}, fmt::format("{}\t{}", pattern, word));
     // Text needs no quotes, which the shell would take off.
     if (single && !single->value.empty() && !Json::accept(single->value) &&
         single->value.find_first_of("['\"") != 0)

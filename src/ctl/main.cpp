@@ -1,4 +1,5 @@
 #include <CLI/CLI.hpp>
+#include <thread>
 
 #include "backup/restore.hpp"
 #include "commands/client.hpp"
@@ -50,12 +51,12 @@ int print_answer(const Options& options, const std::vector<Json>& lines) {
   };
   const auto left_out = [](const Json& router) { return router.contains("left_out"); };
   const auto answered = [](const Json& router) { return !router.at("status").is_null(); };
-  const bool failed =
-      (command == "enrol" && std::ranges::any_of(lines, left_out)) ||
-      (command == "show" && std::ranges::none_of(lines, answered)) ||
-      (command == "find" && std::ranges::none_of(lines, holds)) ||
-      (command == "trace" && lines.back().at("outcome") != "delivers") ||
-      (command == "history" && std::ranges::none_of(lines.at(0).value("leases", Json()), names_one));
+  const bool failed = (command == "enrol" && std::ranges::any_of(lines, left_out)) ||
+                      (command == "show" && std::ranges::none_of(lines, answered)) ||
+                      (command == "find" && std::ranges::none_of(lines, holds)) ||
+                      (command == "trace" && lines.back().at("outcome") != "delivers") ||
+                      (command == "history" && lines.at(0).value("phone", Json()).is_null() &&
+                       std::ranges::none_of(lines.at(0).value("leases", Json()), names_one));
   return failed ? 1 : 0;
 }
 
@@ -135,6 +136,11 @@ int run(Options options) {
     options.json ? fmt::print("{}\n", line.dump()) : print_event(line);
     flush_output();
   });
+  for (int wait = 0; command == "history" && lines.at(0).value("searching", false) && wait < 60; ++wait) {
+    std::this_thread::sleep_for(1s);
+    shell::ask(shell::reach_daemon(options.socket), options.request,
+               [&](Json line) { lines[0] = std::move(line); });
+  }
   if (command == "report") lines.assign(1, ctl::sum_report(lines));
   return print_answer(options, lines);
 }
@@ -209,8 +215,8 @@ void declare_commands(CLI::App& app, Json& request) {
   text(app.add_subcommand("captive", "Whether a phone must visit the portal, as the JSON of RFC 8908"),
        "what", "An IP or MAC address")
       ->required();
-  CLI::App* history = app.add_subcommand("history", "The leases that this router heard of, at some time");
-  text(history, "what", "An IP or MAC address")->required();
+  CLI::App* history = app.add_subcommand("history", "Who had an address, or a public port, at some time");
+  text(history, "what", "An IP or MAC address, or a border's ADDRESS:PORT")->required();
   text(history, "time", "Such as 2027-01-05T14:03:00Z; the default is now");
   text(history, "until", "A later time, to ask about all between the two");
   CLI::App* order = app.add_subcommand("switch", "Have every router switch to the change that it has staged");

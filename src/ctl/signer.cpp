@@ -180,7 +180,7 @@ std::vector<Json> Signer::set(const Json& request) const {
   for (const auto& [subject, old] : singles_in(known_records(), key_, is_replaced))
     now = std::max(now, old.signed_at + 1ms);
   if (now >= records::kLastReading) refuse("the clock of the computer that signs is not set");
-  const std::vector<Json> answer = ask(request);
+  std::vector<Json> answer = ask(request);
   const auto takes_back = [](const records::SingleSetting& single) { return single.value.empty(); };
   if (answer.at(0).at("in_reach") == 0 && answer[0].at("unheard") == 0 &&
       !std::ranges::all_of(fresh, takes_back))

@@ -244,11 +244,11 @@ Row stay_row(const Json& line) {
           fmt::format("{}", fmt::join(notes, "; "))};
 }
 
-std::string format_history(const Json& answer) {
+std::string format_history(const Json& answer, const std::string& whose = "this router") {
   if (!answer.contains("leases"))
     throw std::runtime_error("this daemon's history is of another release; add --json");
   const Json& time = answer.at("time");
-  std::string text = fmt::format("What this router heard of {} {}:\n\n", cell(answer.at("what")),
+  std::string text = fmt::format("What {} heard of {} {}:\n\n", whose, cell(answer.at("what")),
                                  time == answer.at("until")
                                      ? "at " + cell(time)
                                      : fmt::format("from {} to {}", cell(time), cell(answer.at("until"))));
@@ -266,6 +266,38 @@ std::string format_history(const Json& answer) {
     rows.push_back({"gap", fmt::format("{} to {}: {}", cell(gap.at("from")), cell(gap.at("until")),
                                        cell(gap.at("reason")))});
   return text + '\n' + aligned(rows);
+}
+
+std::string format_port(const Json& answer) {
+  const std::map<Json, std::string> states{{"recorded", "recorded no use of it"},
+                                           {"gap", "has no record of that time"},
+                                           {"no_record", "has no port_blocks, or did not answer"},
+
+                                           {"disk_fails", "cannot read its record"},
+                                           {"searching", "is still searching; ask again"}};
+  std::vector<Row> rows{{"BORDER", "ADDRESS", "FROM", "UNTIL", "NOTE"}};
+  std::string leases;
+  for (const Json& border : answer.at("borders")) {
+    const std::string name = name_or_id(border, "name", "id");
+    const Json users = border.value("users", Json());
+    const std::string& state = states.at(border.at("state"));
+    if (users.empty()) rows.push_back({name, "-", "-", "-", state});
+    for (const Json& user : users) {
+      rows.push_back({name, cell(user.at("address")), cell(user.at("from")), cell(user.at("until")),
+                      border.at("state") != "recorded" ? "PERHAPS: it " + state
+                      : border.at("in_block") != true
+                          ? "PERHAPS: a shared port, which others may have used unseen"
+                          : "had the block with that port"});
+    }
+    if (border.contains("history")) leases += '\n' + format_history(border.at("history"), name);
+  }
+  if (answer.at("unheard") != 0)
+    leases.insert(0, "\nMISSING  " + counted(answer.at("unheard"), "router") +
+                         " out of reach, which may include borders\n");
+  const Json& phone = answer.at("phone");
+  return fmt::format("{} at {}: {}.\n\n{}{}", cell(answer.at("what")), cell(answer.at("time")),
+                     phone.is_null() ? "no one phone can be named" : "phone " + cell(phone), aligned(rows),
+                     leases);
 }
 
 std::string format_status(const Json& status) {
@@ -530,7 +562,8 @@ std::string format_answer(const std::string& command, const std::vector<Json>& l
   if (command == "metrics") return lines.at(0).at("text");
   if (command == "ban" && !lines.empty())
     return "That phone was banned already, and is now banned anew, with this note.\n";
-  if (command == "history") return format_history(lines.at(0));
+  if (command == "history")
+    return lines.at(0).contains("borders") ? format_port(lines[0]) : format_history(lines[0]);
   if (command == "switch") {
     return fmt::format(
         "Switching now: {}. Left behind: {}. Not heard, and following on their return if they have staged "

@@ -42,6 +42,7 @@ constexpr auto kKeys = std::to_array<std::string_view>({"name",
                                                         "open_prefixes",
                                                         "inbound_from",
                                                         "nat",
+                                                        "port_blocks",
                                                         "link_kbps",
                                                         "hostapd",
                                                         "hostapd_files",
@@ -324,6 +325,11 @@ std::vector<Prefix> read_open_prefixes(const Value& value) {
 os::BorderPolicy read_border_policy(const ConfigFile& file) {
   os::BorderPolicy policy;
   if (const auto value = file.find("nat")) policy.nat = value->flag();
+  if (const auto value = file.find("port_blocks"); value && value->flag() && file.find("uplink")) {
+    if (const auto days = file.find("history_days"); !days || days->number(0, 3660) == 0)
+      value->refuse("needs history_days, for how long to keep their record");
+    policy.port_blocks = true;
+  }
   if (const auto value = file.find("uplink_kbps")) {
     if (!file.find("uplink")) value->refuse("is only for a router with an uplink");
     const std::vector<Value> rates = value->is_list() ? value->list(2) : std::vector{*value, *value};
@@ -588,8 +594,8 @@ void check_singles(const Config& config, const records::DistrictSettings& distri
     if (single.key.starts_with("portal")) names.insert(single.pattern);
   }
   ConfigFile border = *config.defaults->file;
-  border.override_in_part(ConfigFile::of_text("", "uplink = 'any'"),
-                          [](std::string_view key) { return key == "uplink"; });
+  border.override_in_part(ConfigFile::of_text("", "uplink = 'any'\nport_blocks = false"),
+                          [](std::string_view key) { return key == "uplink" || key == "port_blocks"; });
   for (const std::string& name : names) with_overrides(config, border, district, name);
 } catch (const ConfigError& error) {
   throw std::invalid_argument(error.what());
@@ -691,6 +697,7 @@ std::optional<std::string_view> needs_restart(const Config& old, const Config& f
   if (old.control_socket != fresh.control_socket) return "control_socket";
   if (old.metrics_listen != fresh.metrics_listen) return "metrics_listen";
   if (old.map_listen != fresh.map_listen) return "map_listen";
+  if (old.border.port_blocks != fresh.border.port_blocks) return "port_blocks";
   if (old.history != fresh.history) return "history_days";
   return std::nullopt;
 }

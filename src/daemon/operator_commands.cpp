@@ -19,6 +19,7 @@ constexpr size_t kPageRouters = 16;
 constexpr Duration kLongestCatchUp = 8s;
 constexpr std::string_view kShowQuery = "show ";
 constexpr const char* kHistory = "/history";
+constexpr const char* kPortHistory = "/ports";
 constexpr const char* kCompletedSwitch = "/completed";
 
 Mac mac_in(const Json& request) {
@@ -69,12 +70,17 @@ OperatorCommands::OperatorCommands(const Config& config, const Hold& hold, Route
     admin().switchover.recall(spent.back(), completed_switch_);
   }
   if (config.history > std::chrono::days(0)) {
+    const auto may_erase = [slots = Slots(config.state_dir)] { return !slots.provisional(); };
     history_.emplace(
         loop, config.state_dir + kHistory, *config.history, config.settings.pool, router,
         [this] {
           return Reach{std::as_const(router_).admin().survey.routed().size(), roster_.known().size()};
         },
-        [slots = Slots(config.state_dir)] { return !slots.provisional(); });
+        may_erase);
+    if (config.border.port_blocks) {
+      ports_.emplace(loop, config.state_dir + kPortHistory, *config.history, config.settings.pool, may_erase);
+      port_answers_.emplace(loop, *ports_, *history_);
+    }
   }
 }
 
@@ -95,9 +101,9 @@ Time OperatorCommands::poll() {
   // A disk that is mounted late may bring one.
   if (config_.history == std::chrono::days(0) &&
       take_chore(os::now(), remove_history_at_, os::WatchedFile::kLookEvery)) {
-    const std::string folder = config_.state_dir + kHistory;
-    disk_.add(folder, [folder, slots = Slots(config_.state_dir)] {
-      if (!slots.provisional()) HistoryFiles(folder, {}).remove_all();
+    disk_.add(config_.state_dir + kHistory, [folder = config_.state_dir, slots = Slots(config_.state_dir)] {
+      if (slots.provisional()) return;
+      for (const char* each : {kHistory, kPortHistory}) HistoryFiles(folder + each, {}).remove_all();
     });
   }
   roster_.poll(os::now());
@@ -108,7 +114,7 @@ Time OperatorCommands::poll() {
   admissions_.poll();
   record_files_.poll();
   bans_.poll();
-  return history_ ? history_->poll(os::now()) : kNever;
+  return history_ ? std::min(history_->poll(os::now()), ports_ ? ports_->poll(os::now()) : kNever) : kNever;
 }
 
 Reply OperatorCommands::once_saved(Answer answer) {
@@ -291,6 +297,7 @@ Buffer OperatorCommands::answer_to(const std::string& query) {
     wire::put(out, usage());
     return out.take();
   }
+  if (query.starts_with(PortQuestion::kQuery)) return port_answers_ ? port_answers_->answer(query) : Buffer();
   if (query.starts_with(Period::kQuery)) return bookkeeper_.answer(query);
   const std::string word = query.starts_with(kShowQuery) ? query.substr(kShowQuery.size()) : "";
   if (word.empty() || (word != config_.settings.name && !is_id(word, id_.hardware()))) return {};
@@ -424,6 +431,9 @@ Answer OperatorCommands::list_bans() const {
 }
 
 Reply OperatorCommands::history(const Json& request) {
+  if (const std::optional<PortQuestion> question = PortQuestion::of(request))
+    return inquire(question->query(), admin::Inquiries::Of::one_router,
+                   std::bind_front(port_lines, *question));
   if (!history_)
     throw std::invalid_argument("this router keeps no history; set history_days on one that should");
   const std::string what = request.value("what", "");

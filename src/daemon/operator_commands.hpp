@@ -3,6 +3,7 @@
 #include "commands/admission_commands.hpp"
 #include "commands/history_command.hpp"
 #include "commands/past_neighbours.hpp"
+#include "commands/port_questions.hpp"
 #include "commands/replies.hpp"
 #include "commands/report.hpp"
 #include "commands/trace_lines.hpp"
@@ -88,6 +89,8 @@ class OperatorCommands {
   Bans bans_;
   AdmissionCommands admissions_;
   std::optional<History> history_;
+  std::optional<PortHistory> ports_;
+  std::optional<PortAnswers> port_answers_;
   Time remove_history_at_;
   std::string completed_switch_;  // as last saved
   bool turned_away_ = false;      // as a border, when last logged

@@ -71,6 +71,7 @@ class HistoryFiles {
 
   // After a failure, so does each batch fail until one opens a file.
   void write(const Batch& batch);
+  void sync() const { os::check(fdatasync(file_.get()), "cannot write in " + folder_); }
   // In order of their first moments.
   std::vector<HistoryFile> list() const;
   enum class Merged : uint8_t { whole, both_kept, no_room };

@@ -4,6 +4,7 @@
 
 #include <cassert>
 
+#include "history/port_history.hpp"
 #include "history/search.hpp"
 
 namespace tidemesh::shell {
@@ -23,6 +24,7 @@ void run(Bytes input) {
     for (const Stay& stay : findings.stays) assert(stay.from <= stay.until);
     for (const Gap& gap : findings.gaps) assert(gap.from <= gap.until);
   }
+  search_ports({{path, begun, true}, {path, begun, false}}, *parse_ipv4("198.51.100.1"), 1024, begun);
 }
 
 }  // namespace

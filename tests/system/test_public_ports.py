@@ -4,6 +4,8 @@ import contextlib
 import socket
 from typing import Iterator
 
+import pytest
+
 from rig import Network, Node, wait_for
 from rig.border import SERVER
 from rig.open_bug import open_bug, the_bug
@@ -22,9 +24,10 @@ def bound(node: Node, address: str = "", port: int = 0) -> Iterator[socket.socke
         yield end
 
 
-def two_phones(net: Network) -> tuple[Node, Node, Node]:
+def two_phones(net: Network, **settings: object) -> tuple[Node, Node, Node]:
     """The internet, and two phones that have one public address."""
     server, border, lamp = district(net)
+    border.settings.update(settings)
     for host in HOSTS:
         server.run(f"ip address add {host} dev lo")
     first, second = online_phone(net, border, lamp), net.phone("second", lamp)
@@ -38,9 +41,11 @@ def public_end(near: socket.socket, far: socket.socket) -> tuple[str, int]:
     return end
 
 
-@open_bug("Linux lets two sockets share a public port until they have a peer in common")
-def test_a_socket_keeps_its_public_port_beside_another_phones_with_the_same_number(net: Network) -> None:
-    server, first, second = two_phones(net)
+@pytest.mark.parametrize("blocks", [
+    True, pytest.param(False, marks=open_bug("Linux shares a public port until there is a peer in common"))])
+def test_a_socket_keeps_its_public_port_beside_another_phones_with_the_same_number(
+        net: Network, blocks: bool) -> None:
+    server, first, second = two_phones(net, port_blocks=blocks, history_days=1)
     with bound(first, port=VPN_PORT) as one, bound(second, port=VPN_PORT) as other, \
             bound(server, HOSTS[0]) as ones_stun, bound(server, HOSTS[1]) as others_stun, \
             bound(server, HOSTS[2]) as office:

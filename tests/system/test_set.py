@@ -65,7 +65,7 @@ def test_orders_from_both_sides_of_a_split_hold_and_the_later_wins(net: Network,
         wait_for_value(routers, key, value)
 
 
-def test_a_setting_outlasts_power_cuts_and_reloads_and_reaches_a_router_that_was_off(net: Network, desk: Desk) -> None:
+def test_a_setting_outlasts_power_cuts_and_reaches_a_router_that_was_off(net: Network, desk: Desk) -> None:
     first, second = routers = net.line(2, operator_key=desk.key)
     net.start(*routers)
     second.stop()
@@ -85,7 +85,7 @@ def test_a_setting_outlasts_power_cuts_and_reloads_and_reaches_a_router_that_was
 
 
 @pytest.mark.long
-def test_a_setting_that_cuts_the_way_out_undoes_itself_even_across_a_power_cut(net: Network, desk: Desk) -> None:
+def test_a_setting_that_cuts_the_way_out_undoes_itself_across_a_power_cut(net: Network, desk: Desk) -> None:
     border = add_border(net, add_internet(net), operator_key=desk.key)
     lamp = net.router("lamp", operator_key=desk.key)
     net.link(border, lamp)

@@ -40,20 +40,23 @@ void run_nft(std::vector<std::string> arguments) {
 }
 
 // Only a table that exists can be deleted.
-std::string removal() { return fmt::format("table inet {0}\ndelete table inet {0}\n", kFirewallTable); }
+std::string removal(const char* table) {
+  return fmt::format("table inet {0}\ndelete table inet {0}\n", table);
+}
 
-std::string replacement(const std::string& chains) {
-  return fmt::format("{}table inet {} {{\n{}}}\n", removal(), kFirewallTable, chains);
+std::string replacement(const FirewallText& text) {
+  return fmt::format("{}table inet {} {{\n{}}}\n{}", removal(kFirewallTable), kFirewallTable, text.chains,
+                     text.ports_table.empty() ? removal(kPortsTable) : text.ports_table);
 }
 
 }  // namespace
 
-void load_firewall(const std::string& chains) { run_nft({replacement(chains)}); }
+void load_firewall(const FirewallText& text) { run_nft({replacement(text)}); }
 
-void rehearse_firewall(const std::string& chains) { run_nft({"--check", replacement(chains)}); }
+void rehearse_firewall(const FirewallText& text) { run_nft({"--check", replacement(text)}); }
 
 void remove_firewall() {
-  if (access(kProgram, X_OK) == 0) run_nft({removal()});
+  if (access(kProgram, X_OK) == 0) run_nft({removal(kFirewallTable) + removal(kPortsTable)});
 }
 
 }  // namespace tidemesh::os

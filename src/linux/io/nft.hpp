@@ -8,14 +8,21 @@ namespace tidemesh::os {
 
 // The daemon's table, in the family `inet`.
 inline constexpr const char* kFirewallTable = "tidemesh";
+// Apart from that, since it remembers which phone has which block of ports.
+inline constexpr const char* kPortsTable = "tidemesh_ports";
 // A saved `nft list ruleset` could not be loaded if it named a table that has an owner. The listing loses the
 // space, and so names another, which ends with the nft that loads it.
 inline constexpr char kFirewallCopy[] = "tidemesh_copy ";
 
-// These three wait for the program, and throw std::system_error with what it says.
-// `chains` take the place of the table's, all at once.
-void load_firewall(const std::string& chains);
-void rehearse_firewall(const std::string& chains);
+struct FirewallText {
+  std::string chains;       // they take the place of the table's
+  std::string ports_table;  // or empty to remove it
+  bool operator==(const FirewallText&) const = default;
+};
+
+// These three wait for the program, and throw std::system_error with what it says. They change all at once.
+void load_firewall(const FirewallText& text);
+void rehearse_firewall(const FirewallText& text);
 // Does nothing on a router with no nft.
 void remove_firewall();
 

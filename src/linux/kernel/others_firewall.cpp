@@ -178,7 +178,7 @@ std::map<ChainName, Chain> read_chains(const Phones& phones) {
     const uint8_t family = header.nfgen_family;
     if (family != NFPROTO_INET && family != NFPROTO_IPV4 && family != NFPROTO_IPV6) return;
     const std::string table = listed.text(NFTA_CHAIN_TABLE);
-    if (table == kFirewallTable || table == kFirewallCopy) return;
+    if (table == kFirewallTable || table == kFirewallCopy || table == kPortsTable) return;
     Chain& chain = chains[{family, table, listed.text(NFTA_CHAIN_NAME)}];
     if (listed.bytes(NFTA_CHAIN_HOOK).empty()) return;
     const uint32_t hook = number(listed.nested(NFTA_CHAIN_HOOK), NFTA_HOOK_HOOKNUM);
