@@ -19,6 +19,8 @@ constexpr Duration kLongestSplit = 35s;
 constexpr Duration kStagger = 3s;
 constexpr Duration kLongestBetweenAsks = 2min;
 constexpr Duration kChoreEvery = 1s;
+// Three clean hops. A phone may have gone so far, by routers whose locations have yet to come.
+constexpr uint32_t kLeastWalk = 96;
 // The other places are kept for borders that faults make necessary.
 constexpr size_t kMostByChoice = 3;
 
@@ -40,9 +42,11 @@ Lists::Lists(Context& context, table::Table& table, mesh::Mesh& mesh, Outlook& o
       balancer_(balancer),
       tables_(context.host.exit_tables()) {
   // No location keeps the router's own list through a restart.
-  guests_[outbound].wide_until = kNever;
-  outlook.watch([this] { replan_all(); });
-  balancer.on_change = [this] { replan_all(); };
+  guests_[outbound].doubt.until = kNever;
+  outlook.on_change = [this](const Outlook::Changed& changed) {
+    if (replan_for(changed)) on_exit_changed();
+  };
+  balancer.on_change = [this] { replan_for(std::nullopt); };
 }
 
 std::optional<Mac> Lists::phone_at(Ipv4 address) const {
@@ -76,7 +80,7 @@ bool Lists::is_live(const Listed& listed) {
 
 void Lists::on_arrived(Ipv4 address, Mac phone, bool newcomer) {
   const Time now = context_.now;
-  Guest& guest = guests_[address] = {.phone = phone, .ask_at = now + kSpread};
+  Guest& guest = guests_[address] = {.phone = phone, .came = now, .ask_at = now + kSpread};
   const table::Location last = table_.location(address);
   for (size_t place = 0; place < last.exits.size() && !last.retired && !newcomer; ++place) {
     const Listed listed{last.exits[place], now + kSpread - table_.age(last), now};
@@ -93,14 +97,29 @@ void Lists::on_arrived(Ipv4 address, Mac phone, bool newcomer) {
     for (const ExitId exit : served.mapped().value_or(std::vector<ExitId>{})) add(guest, exit, true);
     if (!served.mapped() && guest.list.empty()) guest.blind_until = now + kStagger;
   }
-  // Its last router may have had to use a border before it could list it.
-  const bool in_doubt = !known_home(guest, true) || (borders_.best(false) && !known_home(guest, false)) ||
-                        outlook_.changed_at() > now - kMerge;
-  if (in_doubt && !newcomer) guest.wide_until = now + kMerge;
+  if (!newcomer) guest.doubt = doubt_about(guest, last);
   // Hints from an earlier visit must not pass for this one's.
   const auto revision = static_cast<uint32_t>(mix(mix(context_.id.value) + ++arrivals_));
   for (Stops& stops : guest.plan) stops.revision = revision;
   replan(address, guest);
+}
+
+// Its last router may have had to use a border before it could list it, if it lost the listed ones. Or the
+// phone has been beyond a split, by a border that is back.
+Lists::Doubt Lists::doubt_about(Guest& guest, const table::Location& last) const {
+  const Time lately = context_.now - kMerge;
+  const auto has_changed = [&](const Listed& listed) {
+    return std::ranges::any_of(borders_of(listed),
+                               [&](ExitId exit) { return outlook_.changed_at(exit) > lately; });
+  };
+  const bool homeless = !known_home(guest, true) || (borders_.best(false) && !known_home(guest, false)) ||
+                        std::ranges::any_of(guest.list, has_changed);
+  if (!homeless && outlook_.changed_at() <= lately) return {};
+  Doubt doubt{.until = context_.now + kMerge, .changed_since = homeless ? Time::min() : lately};
+  // That router took its nearest, which is at most the way there and back further than this one's.
+  if (!guest.list.empty() && last.known())
+    doubt.further = 2 * std::max(mesh_.metric(last.anchor), kLeastWalk);
+  return doubt;
 }
 
 void Lists::on_restarted(const Preserved& last) {
@@ -145,7 +164,7 @@ bool Lists::add(Guest& guest, ExitId exit, bool needed) {
     if (live(*lost)) return false;
     guest.list.erase(lost);
   }
-  const bool is_router = guest.wide_until == kNever;
+  const bool is_router = guest.doubt.until == kNever;
   guest.list.push_back({ExitList::name_of(exit), is_router ? Time::min() : kNever, context_.now});
   guest.ask_at = std::min(guest.ask_at, context_.now + kSpread);
   return true;
@@ -184,7 +203,9 @@ Stops Lists::stops_for(Ipv4 address, Guest& guest, bool v4) {
       if (outlook_.live(exit, v4)) {
         borders_.serves(exit, v4) ? add_stop(stops, exit) : unattended.push_back(exit);
       }
-      if (const Time until = outlook_.awaited_until(exit, v4); until > context_.now) {
+      // A hint for one that was silent as the phone came is from an earlier visit, and its flow has moved.
+      if (const Time until = outlook_.awaited_until(exit, v4);
+          until > context_.now && outlook_.silent_since(exit) > guest.came) {
         if (stops.awaited.size() < Stops::kMost) stops.awaited.push_back(exit);
         guest.replan_at = std::min(guest.replan_at, until);
       }
@@ -220,14 +241,18 @@ Stops Lists::stops_for(Ipv4 address, Guest& guest, bool v4) {
   stops.opens = stops.opens.value_or(stops.borders.front());
   stops.listed = stops.borders.size();
   stops.alone = outlook_.alone() && stops.borders.size() == 1;
-  if (starting.empty() && (guest.wide_until <= context_.now || !unattended.empty())) return stops;
+  if (starting.empty() && (guest.doubt.until <= context_.now || !unattended.empty())) return stops;
   std::vector<std::pair<uint32_t, ExitId>> nearest;
   for (const mesh::Borders::Entry& entry : borders_.all()) {
     if (borders_.serves(entry.exit, v4) && outlook_.live(entry.exit, v4))
       nearest.emplace_back(mesh_.metric(entry.anchor.value()), entry.exit);
   }
   std::ranges::sort(nearest);
-  for (const auto& [metric, exit] : nearest) add_stop(stops, exit);
+  for (const auto& [metric, exit] : nearest) {
+    if (metric - nearest.front().first <= guest.doubt.further &&
+        outlook_.changed_at(exit) >= guest.doubt.changed_since)
+      add_stop(stops, exit);
+  }
   for (const ExitId exit : starting) add_stop(stops, exit);
   return stops;
 }
@@ -259,7 +284,7 @@ void Lists::replan(Ipv4 address, Guest& guest) {
       if (Listed* was_chosen = find(guest, ExitList::name_of(exit))) was_chosen->chosen = now;
     }
   }
-  for (const Time until : {guest.wide_until, guest.blind_until}) {
+  for (const Time until : {guest.doubt.until, guest.blind_until}) {
     if (until > now) guest.replan_at = std::min(guest.replan_at, until);
   }
   for (const Listed& listed : guest.list) {
@@ -268,8 +293,23 @@ void Lists::replan(Ipv4 address, Guest& guest) {
   if (std::exchange(guest.plan, plan) != plan) tables_.set_plan(address, plan);
 }
 
-void Lists::replan_all() {
-  for (auto& [address, guest] : guests_) replan(address, guest);
+// Most routers have no phone that a lost border concerns.
+bool Lists::replan_for(const Outlook::Changed& changed) {
+  const auto has_changed = [&](const Listed& listed) {
+    return !changed || listed.name == ExitList::kEvery ||
+           std::ranges::count(*changed, listed.name, ExitList::name_of) != 0;
+  };
+  bool any_listed = false;
+  for (auto& [address, guest] : guests_) {
+    const bool listed = !changed || std::ranges::any_of(guest.list, has_changed);
+    any_listed = any_listed || listed;
+    // Its plan may still have the extra stops of a doubt that is over.
+    const auto has_extras = [](const Stops& stops) { return stops.borders.size() > stops.listed; };
+    if (listed || std::max(guest.doubt.until, guest.blind_until) > context_.now ||
+        std::ranges::any_of(guest.plan, has_extras))
+      replan(address, guest);
+  }
+  return any_listed;
 }
 
 // The location is the same sighting, so it outbids no roam.
@@ -323,7 +363,7 @@ void Lists::ask_idle_borders() {
   std::map<ExitId, std::vector<Ipv4>> questions;
   for (auto& [address, guest] : guests_) {
     if (guest.list.size() < 2 || guest.ask_at > now) continue;
-    guest.asked_after = std::clamp(2 * guest.asked_after, 2 * kSpread, kLongestBetweenAsks);
+    guest.asked_after = std::clamp(2 * guest.asked_after, kSpread, kLongestBetweenAsks);
     guest.ask_at = now + guest.asked_after;
     replan(address, guest);
     for (const Listed& listed : guest.list) {

@@ -42,6 +42,8 @@ class Lists {
   const ExitPlan* plan_of(Ipv4 address) const;
 
   std::function<void()> on_departure = [] {};
+  // Something has happened to a border that a phone here may have flows by.
+  std::function<void()> on_exit_changed = [] {};
   // For this border's own answer, which no route carries.
   std::function<void(const AskIdle&)> ask_self = [](const AskIdle&) {};
 
@@ -54,13 +56,21 @@ class Lists {
     Time chosen;              // when it last took new flows, or had to stand for a border that has some
   };
 
+  // Which borders a list may lack. A flow that no listed one has tours the nearest of those too.
+  struct Doubt {
+    Time until = Time::min();
+    Time changed_since = Time::min();
+    uint32_t further = UINT32_MAX;  // than the nearest border
+  };
+
   // NOLINTNEXTLINE(bugprone-exception-escape): as for Stops
   struct Guest {
     Mac phone;
     bool after_blackout = false;
     boost::container::static_vector<Listed, table::ExitList::kMost> list;
-    Time wide_until = Time::min();   // its list may lack a border, so tours take in the nearest too
-    Time blind_until = Time::min();  // it has no list, so they take in those that are yet to start too
+    Time came = Time::min();
+    Doubt doubt;
+    Time blind_until = Time::min();  // it has no list, so tours take in those that are yet to start too
     Time replan_at = kNever;
     Time ask_at;
     Duration asked_after{};
@@ -72,9 +82,11 @@ class Lists {
   bool is_live(const Listed& listed);
   bool add(Guest& guest, ExitId exit, bool needed);
   std::optional<ExitId> known_home(Guest& guest, bool v4) const;
+  Doubt doubt_about(Guest& guest, const table::Location& last) const;
   Stops stops_for(Ipv4 address, Guest& guest, bool v4);
   void replan(Ipv4 address, Guest& guest);
-  void replan_all();
+  // Gives whether any phone lists one of them.
+  bool replan_for(const Outlook::Changed& changed);
   void ask_idle_borders();
 
   Context& context_;

@@ -29,7 +29,8 @@ bool Outlook::live(ExitId exit, bool v4) {
   const Upstreams& said = borders_.find(exit)->upstream;
   const bool has_said_so =
       said.silent(v4) || (said.of(v4) == Upstream::down && said.best() != Upstream::down);
-  if (has_said_so || known.silent || known.stopped <= context_.now - kLongestWithoutDaemon) return false;
+  if (has_said_so || known.silent != kNever || known.stopped <= context_.now - kLongestWithoutDaemon)
+    return false;
   if (known.probing.due() == kNever) probe_after(exit, 0s);
   return true;
 }
@@ -71,8 +72,8 @@ void Outlook::probe(ExitId exit, Time due) {
   Known& known = known_.at(exit);
   if (known.probing.due() != kNever) return;
   if (known.unanswered == kMostUnanswered || known.stopped <= context_.now - kLongestWithoutDaemon) {
-    known.silent = true;
-    return tell_watchers();
+    known.silent = std::min(known.silent, context_.now);
+    return on_change(std::vector{exit});
   }
   for (; due <= context_.now && known.unanswered < kMostUnanswered && !context_.restarting;
        due += kProbeEvery) {
@@ -93,7 +94,7 @@ void Outlook::poll() {
     if (found == known_.end() || found->second.stopped == kNever) continue;
     probe_after(exit, kRestAfterAnswer);
     found->second.unanswered = 0;
-    if (std::exchange(found->second.silent, false)) tell_watchers();
+    if (std::exchange(found->second.silent, kNever) != kNever) on_change(std::vector{exit});
   }
 }
 
@@ -111,26 +112,32 @@ void Outlook::on_borders_changed() {
   const auto& remembered = borders_.remembered();
   translated_ = remembered.empty() ||
                 std::ranges::any_of(remembered, [](const auto& each) { return each.second.translates; });
-  std::erase_if(known_, [&](const auto& each) { return borders_.find(each.first) == nullptr; });
+  const bool any_gone =
+      std::erase_if(known_, [&](const auto& each) { return borders_.find(each.first) == nullptr; }) > 0;
+  std::vector<ExitId> changed;
   for (const mesh::Borders::Entry& entry : borders_.all()) {
     const auto [place, is_new] = known_.try_emplace(entry.exit);
     Known& known = place->second;
+    const auto before = std::pair(known.fitness, known.serves);
+    known.serves = {borders_.serves(entry.exit, false), borders_.serves(entry.exit, true)};
     for (const bool v4 : {false, true}) {
       Fitness& fitness = known.fitness.at(v4 ? 1 : 0);
       const Fitness last = std::exchange(fitness, fitness_of(entry, v4, is_new || fitness != Fitness::none));
       if (fitness < last) lost_at_ = now;
-      if (fitness != last) changed_at_ = now;
+      if (fitness != last) changed_at_ = known.changed = now;
     }
-    if (!borders_.serves(entry.exit, false) && !borders_.serves(entry.exit, true)) {
+    if (known.serves == std::array{false, false}) {
       known.stopped = std::min({known.stopped, entry.lost, now});
       known.vanished = known.vanished || !entry.anchor;
     } else {
-      known.stopped = kNever;
+      known.stopped = known.silent = kNever;
       known.unanswered = 0;
-      known.vanished = known.silent = false;
+      known.vanished = false;
       known.probing.cancel();
     }
-    const RouterId last = std::exchange(known.run, entry.run);
+    if (is_new || before != std::pair(known.fitness, known.serves) || known.entry != entry)
+      changed.push_back(entry.exit);
+    const RouterId last = std::exchange(known.entry, entry).run;
     const uint16_t epoch = last == entry.run ? known.epoch : 0;
     known.epoch = std::max(epoch, entry.upstream.epoch);
     if (!is_new && (known.epoch > epoch || (last != entry.run && !entry.run.continues(last))))
@@ -144,11 +151,9 @@ void Outlook::on_borders_changed() {
                        translated_,
                        {border_after(own, false), border_after(own, true)},
                        lost_at_});
-  tell_watchers();
-}
-
-void Outlook::tell_watchers() {
-  for (const auto& on_change : watchers_) on_change();
+  const auto common = std::tuple(borders_.best(false), borders_.best(true), several_, translated_);
+  on_change(std::exchange(common_, common) != common || any_gone ? std::nullopt
+                                                                 : Changed(std::move(changed)));
 }
 
 }  // namespace tidemesh::exits

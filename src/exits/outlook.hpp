@@ -7,6 +7,8 @@ namespace tidemesh::exits {
 // What has become of each border, as far as flows are concerned.
 class Outlook {
  public:
+  using Changed = std::optional<std::vector<ExitId>>;
+
   Outlook(Context& context, mesh::Borders& borders);
 
   const mesh::Borders& borders() const { return borders_; }
@@ -26,14 +28,16 @@ class Outlook {
   bool translated(bool v4) const { return v4 && translated_; }
   // When a border last began or ceased to be fit for flows.
   Time changed_at() const { return changed_at_; }
+  Time changed_at(ExitId exit) const { return known_.at(exit).changed; }
   // Since when every border that any router here knows of has served that family, or kNever.
   Time whole_since(bool v4) const;
   // Since when a known border has served neither family, or kNever.
   Time stopped_at(ExitId exit) const { return known_.at(exit).stopped; }
+  Time silent_since(ExitId exit) const { return known_.at(exit).silent; }
   // When it was last found to have rebooted, or to have lost a public address.
   Time forgot_at(ExitId exit) const;
-  // Called when any answer above may have changed.
-  void watch(std::function<void()> on_change) { watchers_.push_back(std::move(on_change)); }
+  // Called when any answer above may have changed: about those borders alone, or with none given about any.
+  std::function<void(const Changed&)> on_change = [](const Changed&) {};
 
   // Needs no wake-up of its own.
   void poll();
@@ -44,13 +48,15 @@ class Outlook {
 
   struct Known {
     std::array<Fitness, 2> fitness{};  // IPv6, then IPv4
-    RouterId run;
+    mesh::Borders::Entry entry;        // as last told
+    std::array<bool, 2> serves{};
     uint16_t epoch = 0;
+    Time changed = Time::min();  // its fitness
     Time forgot = Time::min();
     Time stopped = kNever;  // since when it has served neither family
     bool vanished = false;  // it has been out of reach since then
     unsigned unanswered = 0;
-    bool silent = false;  // its kernel is taken to have stopped too
+    Time silent = kNever;  // since when its kernel is taken to have stopped too
     Timer probing;
   };
 
@@ -59,13 +65,13 @@ class Outlook {
   void on_borders_changed();
   void probe(ExitId exit, Time due);
   void probe_after(ExitId exit, Duration delay);
-  void tell_watchers();
 
   Context& context_;
   const mesh::Borders& borders_;
   ExitTables& tables_;
   std::map<ExitId, Known> known_;  // as Borders::all()
-  std::vector<std::function<void()>> watchers_;
+  // The best borders, several_ and translated_, as last told.
+  std::tuple<std::optional<ExitId>, std::optional<ExitId>, bool, bool> common_;
   Time changed_at_ = Time::min();
   Time lost_at_;
   bool several_ = false;

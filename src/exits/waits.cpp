@@ -48,7 +48,8 @@ bool continues(const Hint& here, const Hint& old) {
 
 }  // namespace
 
-Waits::Waits(Context& context, const table::Table& table, mesh::Mesh& mesh, Outlook& outlook, Lists& lists)
+Waits::Waits(Context& context, const table::Table& table, mesh::Mesh& mesh, const Outlook& outlook,
+             Lists& lists)
     : context_(context),
       table_(table),
       mesh_(mesh),
@@ -57,7 +58,7 @@ Waits::Waits(Context& context, const table::Table& table, mesh::Mesh& mesh, Outl
       tables_(context.host.exit_tables()),
       reviewed_(context.now),
       informed_at_(context.now + kTimeToHear) {
-  outlook.watch([this] { review_within(0s); });
+  lists.on_exit_changed = [this] { review_within(0s); };
   lists.on_departure = [this] { review_within(kHandAfter); };
   review_within(kCalmReview);
 }
@@ -123,8 +124,9 @@ bool Waits::is_hopeless(const Hint& hint) const {
 // The kernel refuses a segment whose exit its plan does not name, though that may work.
 bool Waits::is_only_unlisted(const Hint& hint) const {
   const bool v4 = hint.flow.v4();
-  return hint.confirmed && outlook_.keeps_flows(hint.exit.value(), v4) &&
-         std::ranges::count(lists_.plan_of(hint.owner)->at(v4 ? 1 : 0).borders, hint.exit) == 0;
+  const Stops& stops = lists_.plan_of(hint.owner)->at(v4 ? 1 : 0);
+  return hint.confirmed && outlook_.keeps_flows(hint.exit.value(), v4) && hint.exit != stops.opens &&
+         std::ranges::count(stops.borders, hint.exit) == 0;
 }
 
 bool Waits::judge(Hint hint, Duration since_review) {

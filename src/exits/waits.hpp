@@ -10,7 +10,7 @@ class Waits {
  public:
   using Message = std::variant<Hints, HintsTaken>;
 
-  Waits(Context& context, const table::Table& table, mesh::Mesh& mesh, Outlook& outlook, Lists& lists);
+  Waits(Context& context, const table::Table& table, mesh::Mesh& mesh, const Outlook& outlook, Lists& lists);
 
   // This daemon has not run for so long.
   void on_stalled(Duration stall);

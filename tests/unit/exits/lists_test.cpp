@@ -67,6 +67,33 @@ TEST_F(Lists, ABorderTakesDatagramFlowsOnlyOnceEveryRouterKnowsThatItIsListed) {
   EXPECT_THAT(stops().borders, ElementsAre(hardware_of(0), hardware_of(4)));
 }
 
+TEST_F(Lists, TheLossOfABorderThatIsNotListedLengthensNoTour) {
+  table_.publish_location(kAddress, 0, {}, table::kFirmHolder, list_of({0}));
+  net_.cut(7, 8);
+  run(5s);
+  exits_.lists.on_arrived(kAddress, kPhone, false);
+  EXPECT_THAT(stops().borders, ElementsAre(hardware_of(0)));
+}
+
+TEST_F(Lists, APhoneThatMayHaveFlowsByABorderThatIsBackToursIt) {
+  net_.cut(4, 5);
+  run(20s);
+  table_.publish_location(kAddress, 0, {}, table::kFirmHolder, list_of({0}));
+  net_.mend(4, 5);
+  run(5s);
+  exits_.lists.on_arrived(kAddress, kPhone, false);
+  EXPECT_THAT(stops().borders, testing::Contains(hardware_of(5)));
+  EXPECT_THAT(stops().borders, testing::Not(testing::Contains(hardware_of(4))));
+}
+
+TEST_F(Lists, APhoneWhoseBorderIsLostToursThoseThatItsLastRouterMayHaveTaken) {
+  net_.cut(7, 8);
+  run(5s);
+  arrive(list_of({8}));
+  run(1s);  // for the probes
+  EXPECT_THAT(stops().borders, testing::IsSupersetOf({hardware_of(0), hardware_of(4)}));
+}
+
 TEST_F(Lists, APhoneWithThreeLiveBordersKeepsToThem) {
   EXPECT_EQ(arrive(list_of({6, 4, 5})), list_of({6, 4, 5}));
   EXPECT_EQ(stops().opens, hardware_of(4));

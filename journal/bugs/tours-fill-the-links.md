@@ -1,0 +1,24 @@
+# Tours filled the links
+
+Two workloads lost phones' way out for seconds, by the same means: a new flow's first datagram went much further than it needed to, and so did each retry.
+All runs are of the simulator, one each, and count breaks of `roam_reached`.
+
+## After a storm's cut
+
+**Found by** a full-size `storm` on real daemons (seed 56001), which broke it 1,007 times. Phones whose own border was three hops away and working had no internet for 3 to 6 s.
+The 500 routers round its terminal, from 8 s before the cut until 8 s after, show the same in the simulator in three minutes of CPU, with no slow router.
+
+**Cause.** For 10 s after any border was lost, every phone that arrived anywhere was in doubt, and each of its new flows toured the five nearest borders. From the busiest router that was about 50 hops.
+
+| Rule | Breaks | Bytes dropped at full links |
+|---|---|---|
+| As it was | 909 | 2.8 MB |
+| No doubt at all, which is wrong | 0 | |
+| Only the borders that can have a flow | 0 | 0.1 MB |
+
+A list can lack a border for two reasons. If the last router lost the listed ones, it took its own nearest, which is at most twice the way to that router further than this one's nearest. If the phone was beyond a split, the border is one that has just come back.
+The two narrowings were not measured apart. To ask the last router would be exact, but costs two letters a roam in the worst seconds, and that router may be dead.
+
+**What is left.** A phone that has roamed far across the cut waits until its router learns that its old border is gone. That took 3 to 5 s at 20 hops from the cut.
+
+**Work.** Each change of any border made every router plan anew for every phone, and read all its hints. It now does so for the phones that list that border, or for all if its best border has changed. The gain was not measured.
