@@ -97,9 +97,10 @@ void Carrier::plug(RouterIndex router, const Board& board) {
 }
 
 void Carrier::unplug(RouterIndex router) {
-  const auto plug = plugs_.extract(router);
-  if (!plug) return;
-  for (const int fd : plug.mapped().fds) epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, fd, nullptr);
+  const auto plug = plugs_.find(router);
+  if (plug == plugs_.end()) return;
+  for (const int fd : plug->second.fds) epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, fd, nullptr);
+  plugs_.erase(plug);
 }
 
 void Carrier::deliver(Time due, RouterIndex router, Port port, Bytes frame) {

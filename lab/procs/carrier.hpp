@@ -1,7 +1,7 @@
 #pragma once
 
 #include <atomic>
-#include <unordered_map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "procs/board.hpp"
 #include "procs/hostapd.hpp"
@@ -61,7 +61,7 @@ class Carrier {
   Ticker ticker_;
   Fd epoll_;
   Mailbox mailbox_;
-  std::unordered_map<RouterIndex, Plug> plugs_;
+  boost::unordered_flat_map<RouterIndex, Plug> plugs_;
   bool measuring_ = false;
   LagMeter lag_;
   Duration cpu_used_{};

@@ -93,7 +93,7 @@ class Machine : Host, Kernel::Outside {
   Random random_;
   Kernel kernel_;
   ModelDisk disk_;
-  ModelTableFile table_file_{index_, now_};
+  ModelTableFile table_file_;
   Processor processor_;
   std::unique_ptr<Router> daemon_;
   std::string crash_;

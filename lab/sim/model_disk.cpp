@@ -16,7 +16,8 @@ Time ModelDisk::begin_write(Time now, Bytes bytes, bool replace) {
   assert(synced_at_ == kNever);
   Meter::count(Effort::syncs);
   const Meter aside(nullptr);
-  write_ = Buffer(bytes.begin(), bytes.end());
+  if (keep_ != Keep::size) write_ = Buffer(bytes.begin(), bytes.end());
+  write_size_ = bytes.size();
   replace_ = replace;
   synced_at_ = now + random_.between(2ms, 8ms) + kPerPage * static_cast<int64_t>(bytes.size() / kPage);
   return synced_at_;
@@ -30,10 +31,13 @@ std::string_view ModelDisk::finish_write() {
     if (!replace_ && random_.chance(0.5)) append_part();
     return "No space left on device";
   }
-  if (replace_) file_.clear();
-  const size_t whole_pages_before = file_.size() / kPage;
-  file_.insert(file_.end(), write_.begin(), write_.end());
-  synced_pages_ += (file_.size() + kPage - 1) / kPage - whole_pages_before;
+  if (replace_) {
+    file_.clear();
+    size_ = 0;
+  }
+  const size_t whole_pages_before = size_ / kPage;
+  append(write_size_);
+  synced_pages_ += (size_ + kPage - 1) / kPage - whole_pages_before;
   return {};
 }
 
@@ -46,12 +50,17 @@ void ModelDisk::interrupt() {
   if (fate == 2 && !replace_) append_part();
 }
 
+void ModelDisk::append(size_t bytes) {
+  size_ += bytes;
+  if (keep_ != Keep::size) file_.insert(file_.end(), write_.data(), write_.data() + bytes);
+}
+
 void ModelDisk::append_part() {
-  if (!write_.empty())
-    file_.insert(file_.end(), write_.begin(), write_.begin() + random_.below(write_.size()));
+  if (write_size_ != 0) append(random_.below(write_size_));
 }
 
 const Buffer& ModelDisk::mount(Disk how) {
+  assert(size_ == file_.size() && (how != Disk::old || keep_ == Keep::old_bytes_too));
   if (how == Disk::empty) file_.clear();
   if (how == Disk::old) file_ = old_;
   if (how == Disk::torn) append_part();
@@ -60,6 +69,7 @@ const Buffer& ModelDisk::mount(Disk how) {
       file_[file_.size() / 4 + random_.below((file_.size() + 1) / 2)] ^= 1 + random_.below(255);
     }
   }
+  size_ = file_.size();
   return file_;
 }
 

@@ -17,7 +17,7 @@ std::vector<Mac> AccessPoint::stations() const {
 }
 
 bool AccessPoint::associate(Phone& phone) {
-  associated_.emplace(phone.mac(), &phone);
+  associated_.emplace(phone.mac().number(), &phone);
   const bool news = listed_.insert_or_assign(phone.mac(), Listing{site_.shard().now(), kNever}).second;
   const bool updates = site_.shard().plan().scenario.layer2_updates;
   // A daemon may read the two in either order.
@@ -29,10 +29,10 @@ bool AccessPoint::associate(Phone& phone) {
 }
 
 void AccessPoint::leave(Phone& phone, Duration noticed) {
-  auto entry = associated_.lower_bound(phone.mac());
+  auto entry = associated_.lower_bound(phone.mac().number());
   while (entry->second != &phone) ++entry;
   associated_.erase(entry);
-  if (associated_.contains(phone.mac())) return;
+  if (associated_.contains(phone.mac().number())) return;
   const Time until = site_.shard().now() + noticed;
   listed_[phone.mac()].until = until;
   site_.post(until, letters::StationTimeout{phone.mac()});
@@ -47,7 +47,12 @@ void AccessPoint::on_timeout(Mac mac) {
 
 void AccessPoint::deauthenticate(Mac mac) {
   if (listed_.erase(mac) != 0) report(mac, false);
-  while (auto entry = associated_.extract(mac)) entry.mapped()->on_deauthenticated();
+  while (associated_.contains(mac.number())) {
+    const auto entry = associated_.lower_bound(mac.number());
+    Phone& phone = *entry->second;
+    associated_.erase(entry);
+    phone.on_deauthenticated();
+  }
 }
 
 void AccessPoint::report(Mac mac, bool connected) {
@@ -60,8 +65,8 @@ void AccessPoint::from_phone(Buffer frame) {
 
 void AccessPoint::to_phones(Bytes frame) {
   const Mac to = destination_of(frame);
-  auto [first, last] =
-      to.multicast() ? std::pair(associated_.begin(), associated_.end()) : associated_.equal_range(to);
+  auto [first, last] = to.multicast() ? std::pair(associated_.begin(), associated_.end())
+                                      : associated_.equal_range(to.number());
   for (; first != last; ++first) first->second->on_frame(frame);
 }
 

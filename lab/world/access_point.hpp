@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <map>
 
 #include "base/address.hpp"
@@ -43,7 +44,7 @@ class AccessPoint {
 
   Site& site_;
   std::map<Mac, Listing> listed_;
-  std::multimap<Mac, Phone*> associated_;  // clones share a key
+  boost::container::flat_multimap<uint64_t, Phone*> associated_;  // by MAC address, which clones share
 };
 
 }  // namespace tidemesh::lab

@@ -23,6 +23,12 @@ class Agenda {
 
   Time next_due() const { return std::min(top(soon_).at, top(later_).at); }
 
+  // The first, or null.
+  const Letter* peek() const {
+    const Entry first = std::min(top(soon_), top(later_));
+    return soon_.empty() && later_.empty() ? nullptr : &slots_[first.slot];
+  }
+
   // There must be one.
   Letter take() {
     Heap& heap = top(soon_) < top(later_) ? soon_ : later_;

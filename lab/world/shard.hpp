@@ -66,6 +66,7 @@ class Shard {
 
  private:
   void post(uint32_t shard, Letter letter);
+  void look_ahead();
   void collect_mail();
   Time send_mail();
   void open(Letter& letter);
@@ -82,6 +83,7 @@ class Shard {
   Tracer tracer_;
   Agenda agenda_;
   std::vector<std::vector<Letter>> outboxes_;
+  std::vector<uint32_t> addressees_;  // the shards whose outboxes are not empty
   std::vector<Letter> collected_;
   std::vector<std::unique_ptr<Site>> sites_;
   size_t sites_ended_ = 0;

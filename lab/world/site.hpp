@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "world/access_point.hpp"
 #include "world/channel.hpp"
@@ -65,13 +65,13 @@ class Site {
   bool powered_ = false;
   bool said_ready_ = false;  // in the warm-up, where a router that stalls is ready twice
   uint32_t bounces_ = 0;
-  std::set<Ipv4> located_;  // in the warm-up
+  boost::unordered_flat_set<uint32_t> located_;  // in the warm-up
   Time busy_told_;
   std::array<Channel, 2> provider_{Channel(0), Channel(1)};  // inward, and outward
   Radio radio_;
   AccessPoint access_point_;
   FileServer server_;
-  std::map<PhoneIndex, std::unique_ptr<Phone>> phones_;
+  boost::container::flat_map<PhoneIndex, std::unique_ptr<Phone>> phones_;
 };
 
 }  // namespace tidemesh::lab
