@@ -17,7 +17,8 @@ struct Site {
   RouterIndex router = 0;
   bool uplink = false;
   bool nat = false;
-  bool odd_clocks = false;  // wrong or slow, at some time
+  bool odd_clocks = false;   // wrong or slow, at some time
+  bool interrupted = false;  // killed or paused, at some time
   std::optional<int> cpu;
   Settings settings;
   fs::path folder;

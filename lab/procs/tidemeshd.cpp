@@ -73,7 +73,7 @@ class Tidemeshd : public Daemon {
   }
 
   Wait listen(const Process& /*process*/, const Report& report) override {
-    if (!monitor_) monitor_.emplace(control(), Json{{"command", "monitor"}, {"sample", sample_}});
+    if (!monitor_) monitor_.emplace(control(), monitor_request());
     if (const auto size = monitor_->read_lines([&](std::string_view line) { take_event(line, report); }))
       return {.fd = monitor_->fd(), .can_wait = greeted_ && *size < kQuietBytes};
     monitor_.reset();
@@ -108,6 +108,13 @@ class Tidemeshd : public Daemon {
 
  private:
   fs::path control() const { return site_.folder / "control"; }
+
+  // On a full machine, events wait in the daemon too, unless a fault would take them with it.
+  Json monitor_request() const {
+    Json request{{"command", "monitor"}, {"sample", sample_}};
+    if (site_.cpu && !site_.interrupted) request["wait_ms"] = 500;
+    return request;
+  }
 
   std::string configuration() const {
     const Settings& settings = site_.settings;

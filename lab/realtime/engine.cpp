@@ -48,9 +48,12 @@ class ProcsEngine : public Engine {
     if (!procs.recover.empty()) recovery_.emplace(scenario, procs.recover);
     if (!procs.leases.empty()) lease_file_.emplace(scenario, procs.leases);
     std::set<RouterIndex> odd_clocks;
+    std::set<RouterIndex> interrupted;
     for (const Step& step : scenario.steps) {
       if (step.verb == Verb::clock || step.verb == Verb::slow)
         odd_clocks.insert(step.routers.begin(), step.routers.end());
+      if (step.verb == Verb::kill || step.verb == Verb::pause)
+        interrupted.insert(step.routers.begin(), step.routers.end());
     }
     if (procs.daemon != "tidemeshd") registrar_.emplace(scenario, settings_of(scenario, options, 0));
     for (uint32_t download = 0; procs.kernel_tcp && download < world_.plan().downloads.size(); ++download) {
@@ -65,6 +68,7 @@ class ProcsEngine : public Engine {
                    .uplink = scenario.routers[router].uplink,
                    .nat = scenario.nat,
                    .odd_clocks = odd_clocks.contains(router),
+                   .interrupted = interrupted.contains(router),
                    .cpu = sizing_.cpu_of(world_.shard_of(router)),
                    .settings = settings_of(scenario, options, router),
                    .folder = fs::path(Sandbox::kRoot) / name,
