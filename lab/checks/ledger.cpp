@@ -51,7 +51,7 @@ Ledger::Ledger(const Scenario& scenario, const Record& record)
 }
 
 // A reconnection that waits for a disk is told only time that is saved: what a firm ACK had left, or a
-// stopgap if a start has put that in doubt. No tentative grant is so short.
+// stopgap if a start or a failed disk has put that in doubt. No tentative grant is so short.
 void Ledger::find_still_firm(const Hold& hold, const Record& record) {
   for (size_t i = 1; i < hold.acks.size(); ++i) {
     const Sight& ack = *hold.acks[i];
@@ -67,6 +67,8 @@ void Ledger::find_still_firm(const Hold& hold, const Record& record) {
     const Sight& whole = **std::find_if(earlier.rbegin(), earlier.rend(),
                                         [&](const Sight* old) { return firm(*old) && !cut_short(*old); });
     const auto casts_doubt = [&](const Step& step) {
+      // A router whose disk has failed cannot tell whether a renewal is on a second.
+      if (step.verb == Verb::disk) return step.t < ack.t && step.disk != Disk::ok;
       return step.verb == Verb::start && step.t < ack.t &&
              (whole.t < step.t || std::ranges::count(step.routers, ack.router) > 0);
     };
