@@ -2,7 +2,7 @@
 
 **Found by** the explorer, at a router that was 40 times slower than a server, and by a recording on links of 48 kbit/s. The seed had moved, and the recording was not kept.
 `tests/known/overloaded_renewals.py` shows both in the simulator. Of 300 phones that stand still on leases of 30 s, 286 lost theirs on thin links and 95 at starved routers.
-**It is still open:** 289 and 101 do now.
+**It is still open,** though [fewer do at starved routers](#starved-routers).
 The lab had missed most of this, since a slow link lengthens the 4 s that a request may wait.
 
 **Causes.** A renewal had three waits that knew nothing of the time that its phone had left.
@@ -49,7 +49,29 @@ A restart forgets this, and gave the same duplicate (`reconnection-after-a-resta
 **The lab missed the duplicate.** Its check of grants needs the two routers together from one ACK to the other, which a blackout breaks. Its check of spread expects no witness while no neighbour's disk works, so it excused the lease that was lost with the granter's disk.
 Both scenarios therefore use an `expect` line. The lab also took every short ACK for a tentative one. A late one, to a firm phone that reconnects, now counts as firm if it is under half of a tentative lease.
 
-**One disk can still be all.** If the granter's disk hangs, one other router's stands in, and a second gets only 1 s. The loss of that one disk in a blackout gives a duplicate (`only-disk-that-saved-a-renewal-is-lost`).
+## One disk was all
+
+If the granter's disk hung, one other router's stood in, and a second got only 1 s. The loss of that one disk in a blackout gave a duplicate (`only-disk-that-saved-a-renewal-is-lost`).
+The rule now has no such case: an ACK needs two disks, unless its router is alone. So where only one disk in reach works, renewals go unanswered at every router, as they already did at that disk's own.
+
+That scenario then met a second hole. The reconnecting phone was told the time of another router's renewal, which had no witness. A router now takes another's claim to be on two disks only once its own disk has it, and not if that stood in. Otherwise it tells 30 s at most.
+To tell the claim's earlier end would be exact, but the table drops that, and a first lease has none. To flood a claim again once it is witnessed would double the flood.
+
+## Starved routers
+
+Standing phones of 300 that lost a lease at routers 400 times slower than a server, on three seeds:
+
+| Rule | Lost |
+|---|---|
+| As it was | 101, 95, 133 |
+| A search for a witness lasts 16 s, and not 8 | 108, 93, 128 |
+| Its pauses double | 91, 94, 136 |
+| An ACK may be as short as half a lease, and not only seven eighths | 43, 38, 25 |
+| All three | 17, 23, 16 |
+| The same, but pauses grow only after two late answers in a row (built) | 53, 29, 42 |
+
+A renewal that took 6 s was thrown away and begun again, and took as long again. Pauses that always double would reach only six of eight neighbours in a reconnection's 4 s, when disks hang and nobody is slow.
+In the runs that are left, links are dropped between starved daemons, and letters with them.
 
 ## A steward whose disk hangs
 

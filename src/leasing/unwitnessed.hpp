@@ -1,30 +1,32 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 
 #include "table/claim.hpp"
 
 namespace tidemesh::leasing {
 
-// A claim enters the table before its witness has saved it. This keeps those of this router's that are on one
-// disk only, so that no phone is told their time.
+// A claim enters the table before its witness has saved it. This knows how much of its time is on two disks,
+// so that no phone is told more.
 class Unwitnessed {
  public:
   // No disk says which of its claims were witnessed.
   void on_disk_read(std::span<const table::Claim> disk);
-  // `before` is how long the phone's lease lasts without that record.
-  void add(const table::Claim& record, Time before, Time now);
+  // This router's disk may be the only one that has the record. `before` is how long the phone's lease lasts
+  // without it, if this router is the one that will hear of a witness.
+  void add(const table::Claim& record, std::optional<Time> before, Time now);
   void on_witnessed(const table::Claim& record);
-  // When the claim lapses, without the renewals that are kept here. One that an earlier run may have written
-  // counts until `stopgap` at most.
-  Time witnessed_until(const table::Claim& claim, Time stopgap) const;
+  // When the claim lapses by two disks. Another router's is on two once it is `copied` to this one's. Where
+  // that is unknown, it counts until `stopgap` at most.
+  Time witnessed_until(const table::Claim& claim, bool copied, Time stopgap) const;
 
  private:
   struct Entry {
-    table::Stamp renewed = 0;  // of the last record that has no witness
+    table::Stamp renewed = 0;  // of the last record that was added
     Time lapses;               // of that record
-    Time witnessed_until;
+    std::optional<Time> witnessed_until;
   };
 
   std::map<std::pair<Ipv4, Mac>, Entry> entries_;  // one at most for each claim of the table

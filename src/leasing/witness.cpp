@@ -12,6 +12,7 @@ constexpr size_t kCandidates = 8;
 constexpr Duration kLinkWait = 900ms;
 // A phone that reconnects gives its lease up after 5 s.
 constexpr Duration kSlowDisk = 1s;
+constexpr Duration kLongestWait = 4s;
 
 }  // namespace
 
@@ -26,7 +27,7 @@ void Witness::on_neighbour_up(babel::NeighbourId neighbour, RouterId id) {
 uint32_t Witness::open(const Claim& record, Done done) {
   // There are more searches than exchanges, so the oldest has most likely been abandoned.
   if (searches_.size() == kMaxSearches) finish(searches_.begin()->first, false);
-  const uint32_t number = next_search_++;
+  const uint32_t number = next_search_ += 2 * Keep::kFirstCopy;
   Search& search = searches_[number];
   search.record = record;
   search.done = std::move(done);
@@ -108,26 +109,26 @@ std::vector<Anchor> Witness::candidates(size_t tries) const {
 void Witness::ask(uint32_t number) {
   Search& search = searches_.at(number);
   const Duration waited = context_.now - search.began;
-  if (waited >= ownership::Granter::kExchangeLife / 2) {
+  if (waited >= ownership::Granter::kExchangeLife / 2 && !std::exchange(search.reported, true))
     context_.problem("no_witness", "no nearby router could save a lease, so it was not acknowledged");
-    return give_up(number);
-  }
+  // To begin again sooner would throw away the answers that are on their way.
+  if (waited >= ownership::Granter::kExchangeLife) return give_up(number);
   if (neighbours_.empty() && waited >= kLinkWait)
     return search.first == Search::First::saved ? finish(number, true) : give_up(number);
   // One at a time, since each copy costs a page of flash.
   std::vector<Anchor> nearest = candidates(search.stand_in ? SIZE_MAX : search.tries);
-  if (search.stand_in) {
-    // One other router's disk is all that is promised.
-    std::erase(nearest, *search.stand_in);
-    if (nearest.empty() || waited >= kSlowDisk) return finish(number, true);
-  }
+  if (search.stand_in) std::erase(nearest, *search.stand_in);
   Duration wait = kLinkWait / 8;
   if (!nearest.empty()) {
     const Anchor witness = nearest[search.tries % nearest.size()];
-    mesh_.send_routed(witness, encode(Keep{number, search.record, search.record.until - context_.now}));
+    const uint32_t errand = number | (search.first != Search::First::saved ? Keep::kFirstCopy : 0);
+    mesh_.send_routed(witness, encode(Keep{errand, search.record, search.record.until - context_.now}));
     // One pause of either router makes the measured round trip seconds long.
     wait = std::min(mesh_.timeout(witness, search.tries++ / nearest.size()), ownership::kLongestRetry) +
            store_.sync_time();
+    // Two late answers in a row mean overload, which each further copy would add to.
+    wait = std::max(wait, std::min(std::ranges::min(last_answers_) * 5 / 4, kLongestWait));
+    search.asked.try_emplace(witness, context_.now);
   }
   context_.after(search.retry, wait, [=, this] { ask(number); });
 }
@@ -145,9 +146,10 @@ void Witness::on_message(RouterId from, const Keep& keep) {
     return context_.count("malformed_messages");
   store_.save(record, [=, this, search = keep.search](bool saved) {
     if (!saved) return;
+    if ((search & Keep::kFirstCopy) != 0) on_stood_in(record);
     // The granter may die before its flood has left.
     audit_.expect(record, kLinkWait);
-    mesh_.send_routed(from, encode(Kept{search}));
+    mesh_.send_routed(from, encode(Kept{search & ~Keep::kFirstCopy}));
   });
 }
 
@@ -155,6 +157,8 @@ void Witness::on_message(RouterId from, const Kept& kept) {
   const auto found = searches_.find(kept.search);
   if (found == searches_.end()) return;
   Search& search = found->second;
+  if (const auto anchor = mesh_.find(from); anchor && search.asked.contains(*anchor))
+    last_answers_ = {last_answers_.back(), context_.now - search.asked.at(*anchor)};
   if (search.first != Search::First::saved) {
     search.stand_in = mesh_.find(from);
     on_first_copy(kept.search);

@@ -8,6 +8,7 @@ namespace tidemesh::leasing {
 
 struct Keep {
   static constexpr Topic kTopic = Topic::keep;
+  static constexpr uint32_t kFirstCopy = 1;  // beside the search's number: no disk has the record yet
   uint32_t search = 0;
   Claim record;  // without `until`
   Duration left{};
@@ -40,13 +41,18 @@ class Witness {
 
   // As Store::save, but if this router's disk fails or is slow, another's stands in for it.
   void save_anywhere(const Claim& record, Done done);
+  // While that calls `done`: it is another's that has the record.
+  bool has_stand_in() const { return half_done_ && searches_.at(*half_done_).stand_in; }
   bool saving(Ipv4 address) const;
-  // Calls `done` later: with true when another router has synced the record, or when there is no other. If
-  // too many searches are open, the oldest fails now.
+  // Calls `done` later: with true when a second disk has synced the record, or when there is no other router.
+  // If too many searches are open, the oldest fails now.
   void find(const Claim& record, Done done);
 
   void on_message(RouterId from, const Keep& keep);
   void on_message(RouterId from, const Kept& kept);
+
+  // For another router's disk, so this one's may be the only one that has the record.
+  std::function<void(const Claim&)> on_stood_in = [](const Claim&) {};
 
  private:
   struct Search {
@@ -54,6 +60,8 @@ class Witness {
     Done done;
     Time began;
     size_t tries = 0;
+    std::map<Anchor, Time> asked;  // first; one at most for each try
+    bool reported = false;
     // While the record is on no disk yet: how this router's own stands.
     enum class First : uint8_t { saved, saving, failed } first = First::saved;
     std::optional<Anchor> stand_in;  // it has the first copy
@@ -75,7 +83,8 @@ class Witness {
   std::map<babel::NeighbourId, RouterId> neighbours_;
   std::map<uint32_t, Search> searches_;  // at most kMaxSearches
   uint32_t next_search_ = 0;
-  std::optional<uint32_t> half_done_;  // its first copy is being reported, and find() may take it over
+  std::array<Duration, 2> last_answers_{};  // how long they took
+  std::optional<uint32_t> half_done_;       // its first copy is being reported, and find() may take it over
 };
 
 }  // namespace tidemesh::leasing

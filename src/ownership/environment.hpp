@@ -91,7 +91,7 @@ class Environment {
   virtual bool merging() const = 0;
   // Perhaps, since nothing but time is lacking.
   virtual bool merged_within(Duration /*time*/) const { return false; }
-  // When the claim lapses, without those of this router's renewals that no witness has saved.
+  // When the claim lapses, without the renewals that may be on one disk only.
   virtual Time witnessed_until(const Claim& claim) const { return claim.lapses(); }
   virtual uint32_t random(uint32_t bound) = 0;
 

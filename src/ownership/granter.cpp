@@ -446,7 +446,7 @@ void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const St
     exchange.save_overdue = env.now() + std::clamp(exchange.began + kLongestReconnection - env.now(),
                                                    kShortestWait, kLongestSave);
     if (standing.own && !standing.own->yields())
-      exchange.held_until = std::min(env.witnessed_until(*standing.own) - table::kMargin,
+      exchange.held_until = std::min(standing.own->lapses() - table::kMargin,
                                      standing.own->running() ? kNever : exchange.save_overdue + kStopgap);
   }
   if (loan) unsaved_[exchange.ticket] = exchange.borrower.spend();
@@ -456,14 +456,16 @@ void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const St
   await_save(env, exchange);
 }
 
-// The time that a saved lease has left needs no disk. The renewal is published all the same.
+// The time that a lease has left on two disks needs no other. The renewal is published all the same.
 void Granter::await_save(Environment& env, Exchange& exchange) {
   const LeaseRequest request = exchange.request;
   if (exchange.held_until < env.now() + 1s) return;
   if (env.now() < exchange.save_overdue) return env.wake(request.phone, exchange.save_overdue - env.now());
   const Standing standing = env.standing(request.phone, *request.address);
   if (!standing.wins() || standing.lapses < exchange.held_until) return;
-  const Seconds left = std::chrono::floor<Seconds>(exchange.held_until - env.now());
+  const Time until = std::min(exchange.held_until, env.witnessed_until(*standing.own) - table::kMargin);
+  const Seconds left = std::chrono::floor<Seconds>(until - env.now());
+  if (left < 1s) return;
   abandon(env, request.phone);
   env.ack(request.phone, *request.address, std::min(left, length(env, standing.own->firm())));
 }
@@ -486,8 +488,8 @@ void Granter::on_witnessed(Environment& env, const Claim& record, Ticket ticket,
   const table::ClaimList records = env.claims_at(record.address);
   const Standing standing(records, record.phone, env.now());
   const Seconds lease = length(env, record.firm());
-  // A lease that is a little short is better than a second wait for slow disks.
-  const bool covered = lease_of(env, record) >= lease - lease / 8;
+  // A lease that is short is better than a second wait, which overload would make as long as the first.
+  const bool covered = lease_of(env, record) > lease / 2;
   const bool stands = standing.wins() && (record.firm() || !renews_firm(env, standing)) &&
                       std::ranges::any_of(records, [&](const Claim& known) {
                         return known.same_claim(record) && known.live(env.now());
