@@ -51,7 +51,8 @@ def test_a_machine_that_stalls_voids_the_report(start: Start) -> None:
     second.stall(0.5)
     assert first.status() == 3
     between = first.report()["machines"]
-    assert between["late_max_ms"] > 100 and between["datagrams_resent"] > 0
+    assert between["late_max_ms"] > 100
+    assert between["datagrams_resent"] < 10, "what is only late is not sent again"
 
 
 def test_a_lost_machine_voids_the_run(start: Start) -> None:
