@@ -12,7 +12,7 @@ constexpr Duration kLongestOpening = 3min;
 
 }  // namespace
 
-Time Formation::growth_ends() const { return context_.started + stalled_ + kLongestGrowth; }
+Time Formation::growth_ends() const { return context_.started + context_.stalled + kLongestGrowth; }
 
 void Formation::poll() {
   if (!watching_) return;

@@ -14,7 +14,6 @@ class Formation {
 
   void begin() { watching_ = true; }
   void end() { watching_ = false; }
-  void on_stalled(Duration stall) { stalled_ += stall; }
   void poll();
   // Later signs may put it off.
   Time over_at() const;
@@ -29,7 +28,6 @@ class Formation {
   const Flood& flood_;
   mesh::Mesh& mesh_;
   bool watching_ = false;
-  Duration stalled_{};
   size_t most_reached_ = 1;
   Time grew_ = Time::min();
   Time joining_since_ = kNever;      // a link is opening, or its routes have yet to come

@@ -25,7 +25,7 @@ void Readiness::wait_again(Stage stage) {
 void Readiness::on_paused() {
   wait_again(Stage::behind);
   since_ = context_.now;
-  stalled_ = 0s;
+  stalled_before_ = context_.stalled;
   has_served_ = false;
   if (!std::exchange(whole_, false)) return;
   was_whole_ = true;
@@ -33,18 +33,18 @@ void Readiness::on_paused() {
 }
 
 bool Readiness::awaits_links() const {
-  return !caught_up() && context_.now < since_ + stalled_ + kLateLinksUp && flood_.meeting();
+  return !caught_up() && context_.now < running_since() + kLateLinksUp && flood_.meeting();
 }
 
 Time Readiness::listened() const {
-  return std::max({since_ + kListening, since_ + stalled_ + kLeastListening, flood_.disks_awaited_until()});
+  return std::max({since_ + kListening, running_since() + kLeastListening, flood_.disks_awaited_until()});
 }
 
-Time Readiness::overdue() const { return since_ + stalled_ + kListening + kLongestFade; }
+Time Readiness::overdue() const { return running_since() + kListening + kLongestFade; }
 
 Time Readiness::due() const {
   if (stage_ == Stage::ready) return kNever;
-  if (stage_ == Stage::behind) return since_ + stalled_ + kLinksUp;
+  if (stage_ == Stage::behind) return running_since() + kLinksUp;
   return stage_ == Stage::informed ? std::max(listened(), formation_.over_at()) : listened();
 }
 

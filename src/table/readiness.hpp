@@ -39,8 +39,6 @@ class Readiness {
   // Asked last, when all the logs are in. What the table's copies add is in none of them.
   std::function<bool()> awaits_copies = [] { return false; };
   void on_paused();
-  // Silence says nothing of the time for which the router did not run.
-  void on_stalled(Duration stall) { stalled_ += stall; }
   void drain() { draining_ = true; }
 
   enum class Step : uint8_t { none, caught_up, ready };
@@ -53,6 +51,8 @@ class Readiness {
   static constexpr Duration kBriefGap = 500ms;
 
   bool in_step() const { return catch_up_.behind() == 0 && !flood_.joining(); }
+  // Silence says nothing of the time for which the router did not run.
+  Time running_since() const { return since_ + context_.stalled - stalled_before_; }
   bool awaits_links() const;
   Time due() const;
   Time listened() const;
@@ -74,7 +74,7 @@ class Readiness {
   bool has_served_ = false;  // since its start or last pause
   bool draining_ = false;
   Time since_;
-  Duration stalled_{};  // since then
+  Duration stalled_before_{};
   Time out_of_step_since_ = kNever;
   size_t expected_ = 2;
   bool was_whole_ = false;
