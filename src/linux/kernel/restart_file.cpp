@@ -1,6 +1,7 @@
 #include "linux/kernel/restart_file.hpp"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/random.h>
 
 #include <cstdio>
@@ -44,7 +45,11 @@ RestartFile::RestartFile(std::string path, Netlink& netlink, const Pool& pool) :
   const std::string name = unfinished(path_);
   file_ = Fd(check(open(name.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), "cannot write " + name));
   write(file_, 0, header_);
-  if (file_) ways_ = KeptWays(file_, kWaysAt, pool);
+  if (!file_) return;
+  ways_ = KeptWays(file_, kWaysAt, pool);
+  if (void* start = mmap(nullptr, kWaysAt, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0);
+      start != MAP_FAILED)
+    mapped_ = {static_cast<uint8_t*>(start), [](uint8_t* each) { munmap(each, kWaysAt); }};
 }
 
 void RestartFile::remove(const std::string& path) {
@@ -107,11 +112,24 @@ void RestartFile::write(const Fd& file, size_t offset, const T& value) {
   remove(path_);
   file_ = {};
   ways_ = {};
+  mapped_.reset();
   last_file_ = {};
 }
 
+// A cut changes hundreds of distances. One alone is a single store, which a kill cannot tear.
 void RestartFile::preserve(Anchor anchor, const Preserved::Source& source) {
-  write(file_, kSourcesAt + anchor * sizeof source, source);
+  const size_t offset = kSourcesAt + anchor * sizeof source;
+  if (mapped_ && written_sources_[anchor]) {
+    const auto* kept = reinterpret_cast<Preserved::Source*>(mapped_.get() + offset);
+    if (kept->id == source.id && kept->idle_since == source.idle_since) {
+      auto* word =
+          reinterpret_cast<uint32_t*>(mapped_.get() + offset + offsetof(Preserved::Source, distance));
+      std::atomic_ref<uint32_t>(*word).store(std::bit_cast<uint32_t>(source.distance));
+      return;
+    }
+  }
+  write(file_, offset, source);
+  written_sources_[anchor] = true;
 }
 
 void RestartFile::preserve_default(bool v4, babel::Distance distance) {

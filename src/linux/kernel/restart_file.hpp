@@ -2,6 +2,8 @@
 
 #include <atomic>
 
+#include <bitset>
+
 #include "core/host.hpp"
 #include "linux/bpf/tables.hpp"
 #include "linux/kernel/kept_ways.hpp"
@@ -63,6 +65,7 @@ class RestartFile {
   static constexpr size_t kSourcesAt = kPacesAt + bpf::kHops * sizeof(Preserved::Pace);
   static constexpr size_t kWaysAt = 1 << 20;
   static_assert(kSourcesAt + kMaxAnchors * sizeof(Preserved::Source) <= kWaysAt);
+  static_assert(kSourcesAt % alignof(Preserved::Source) == 0);
   static constexpr uint32_t kNoId = UINT32_MAX;
 
   void read_last(const std::string& hub_alias);
@@ -72,6 +75,8 @@ class RestartFile {
   const std::string path_;
   Header header_;
   Fd file_;
+  std::shared_ptr<uint8_t> mapped_;
+  std::bitset<kMaxAnchors> written_sources_;  // the others' pages may have no room, and must not be touched
   Fd last_file_;
   KeptWays ways_;
   std::map<NextHop, HopAddress> addresses_;
