@@ -26,13 +26,15 @@ inline void ask(const os::Fd& socket, const Json& request, const std::function<v
   while (const size_t count =
              os::check(read(socket.get(), block.data(), block.size()), "tidemeshd does not answer")) {
     unread.append(block.data(), count);
-    for (size_t end = 0; (end = unread.find('\n')) != std::string::npos; unread.erase(0, end + 1)) {
-      Json line = Json::parse(unread.substr(0, end));
+    size_t start = 0;
+    for (size_t end = 0; (end = unread.find('\n', start)) != std::string::npos; start = end + 1) {
+      Json line = Json::parse(&unread[start], &unread[end]);
       if (line.contains("failed")) throw std::runtime_error(line["error"]);
       if (line.contains("error")) throw std::invalid_argument(line["error"]);
       if (line.contains("end")) return;
       each(std::move(line));
     }
+    unread.erase(0, start);
   }
   throw std::runtime_error("tidemeshd closed the connection");
 }

@@ -92,6 +92,18 @@ std::vector<Json> settings_of(const Options& options) {
   return lines;
 }
 
+int list_leases(const Options& options) {
+  ctl::LeaseTable table;
+  bool first = true;
+  shell::ask(shell::reach_daemon(options.socket), options.request, [&](const Json& lease) {
+    options.json ? fmt::print("{}{}", std::exchange(first, false) ? '[' : ',', lease.dump())
+                 : table.add(lease);
+  });
+  options.json ? fmt::print("{}]\n", first ? "[" : "") : table.print();
+  flush_output();
+  return 0;
+}
+
 int run(Options options) {
   const std::string command = options.request["command"];
   if (command == "update") return update(options);
@@ -130,6 +142,7 @@ int run(Options options) {
   if (!options.json &&
       (command == "routes" || command == "leases" || command == "find" || command == "trace"))
     options.request["names"] = true;
+  if (command == "leases") return list_leases(options);
   std::vector<Json> lines;
   shell::ask(shell::reach_daemon(options.socket), options.request, [&](Json line) {
     if (command != "monitor") return lines.push_back(std::move(line));

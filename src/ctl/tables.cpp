@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "admin/update_state.hpp"
+#include "linux/io/text.hpp"
 
 namespace tidemesh::ctl {
 namespace {
@@ -402,7 +403,6 @@ std::string format_list(const std::string& command, const std::vector<Json>& lin
        {{"NEIGHBOUR", "NAME", "UP", "SPEAKS", "COST", "RX", "TX", "SILENT", "LOAD", "WAIT", "DROPS", "NOTE"},
         neighbour_row}},
       {"routes", {{"PREFIX", "ROUTER", "NAME", "SEQNO", "METRIC", "VIA"}, route_row}},
-      {"leases", {{"ADDRESS", "PHONE", "STATE", "LEFT", "ROUTER", "SINCE", "VIA"}, lease_row}},
       {"routers",
        {{"NAME", "ID", "STATE", "SINCE", "VERSION", "KEYS", "PHONES", "DISK", "UPLINK", "STAGED", "ADDRESS",
          "EXIT", "NOTE"},
@@ -556,6 +556,27 @@ std::string format_update(const Json& progress) {
 }
 
 }  // namespace
+
+LeaseTable::LeaseTable() { add_row({"ADDRESS", "PHONE", "STATE", "LEFT", "ROUTER", "SINCE", "VIA"}); }
+
+void LeaseTable::add(const Json& lease) { add_row(lease_row(lease)); }
+
+// No cell has a control character.
+void LeaseTable::add_row(const Row& row) {
+  widths_.resize(std::max(widths_.size(), row.size()));
+  for (size_t i = 0; i < row.size(); ++i) widths_[i] = std::max(widths_[i], row[i].size());
+  rows_.push_back(fmt::format("{}", fmt::join(row, "\t")));
+}
+
+void LeaseTable::print() const {
+  for (const std::string& row : rows_) {
+    std::string text;
+    size_t column = 0;
+    for (const std::string_view each : os::split(row, '\t'))
+      text += fmt::format("{:{}}  ", each, widths_[column++]);
+    fmt::print("{}\n", text.erase(text.find_last_not_of(' ') + 1));
+  }
+}
 
 std::string format_answer(const std::string& command, const std::vector<Json>& lines) {
   if (command == "status") return format_status(lines.at(0));
