@@ -1,7 +1,7 @@
 #include "base/address.hpp"
 
 #include <arpa/inet.h>
-#include <fmt/compile.h>
+#include <fmt/format.h>
 
 #include <charconv>
 
@@ -51,7 +51,7 @@ std::string to_string(Mac mac) {
 
 std::string to_string(Ipv4 address) {
   const uint32_t v = address.value;
-  return fmt::format(FMT_COMPILE("{}.{}.{}.{}"), v >> 24, v >> 16 & 0xff, v >> 8 & 0xff, v & 0xff);
+  return fmt::format("{}.{}.{}.{}", v >> 24, v >> 16 & 0xff, v >> 8 & 0xff, v & 0xff);
 }
 
 std::string to_string(const Ipv6& address) {
@@ -65,7 +65,7 @@ std::string to_string(const Prefix& prefix) {
 }
 
 std::string to_string(RouterId id) {
-  return fmt::format(FMT_COMPILE("{:06x}.{:010x}"), id.hardware(), id.value & 0xff'ffff'ffff);
+  return fmt::format("{:06x}.{:010x}", id.hardware(), id.value & 0xff'ffff'ffff);
 }
 
 std::optional<Mac> parse_mac(std::string_view text) {
