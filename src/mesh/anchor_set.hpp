@@ -11,6 +11,7 @@ class AnchorSet {
  public:
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
+  bool contains(Anchor anchor) const { return anchor < bits_.size() && bits_.test(anchor); }
   Anchor least() const { return bits_.find_first(); }
   // The least that is not below `first`, or kMaxAnchors.
   Anchor least_from(Anchor first) const {

@@ -24,7 +24,8 @@ class Batcher {
   Time poll();
 
  private:
-  bool routes_urgent() const { return publisher_.has_urgent() || !held_.empty() || drain_unsaid_; }
+  Audience to_wake() const { return !held_.empty() || drain_unsaid_ ? kEveryone : publisher_.to_wake(); }
+  bool routes_urgent() const { return to_wake() != 0; }
   Time urgent_at(const TokenBucket& allowance, Duration gap) const;
   Time due();
   void send();
@@ -35,6 +36,7 @@ class Batcher {
   Publisher& publisher_;
   Mesh::Listener& listener_;
 
+  EntryWriter entries_;
   Writer held_;  // the listener's news, until the anchors that it names are defined
   Tempo tempo_{context_.now};
   uint16_t span_ = 0;

@@ -1,5 +1,6 @@
 #include "mesh/publisher.hpp"
 
+#include <bit>
 #include <cassert>
 
 namespace tidemesh::mesh {
@@ -7,8 +8,14 @@ namespace {
 
 using Kind = Entry::Kind;
 
-// A definition, a search and a wish.
-constexpr size_t kMaxChange = Entry::kMaxSize + 2 * 10;
+constexpr std::array kAsks{Kind::search, Kind::wish, Kind::hail, Kind::answer, Kind::plea};
+// A definition, and one of each of those.
+constexpr size_t kMaxChange = Entry::kMaxSize + 2 * 10 + 2 * 6 + 15;
+
+// The memory of a larger burst is given back.
+constexpr size_t kKeptAsks = 64;
+
+uint32_t key_of(Anchor anchor, size_t ask) { return anchor * kAsks.size() + ask; }
 
 }  // namespace
 
@@ -28,20 +35,23 @@ bool Publisher::retired(Anchor anchor) const {
   return anchor >= slots_.size() || (!slots_[anchor].wanted && !slots_[anchor].defined);
 }
 
-void Publisher::advertise(Anchor anchor, Distance distance, Pace pace) {
+void Publisher::advertise(Anchor anchor, Distance distance, Pace pace, Audience waiting) {
   define(anchor);
   Slot& slot = slots_[anchor];
   slot.current = distance;
   if (slot.current == slot.sent) return;
   (pace == Pace::routine ? routine_ : live_).insert(anchor);
-  urgent_ |= pace == Pace::urgent;
+  if (pace == Pace::urgent) to_wake_ |= waiting;
 }
 
-void Publisher::ask(Anchor anchor, Kind kind, Distance bound, uint8_t scope, Pace pace, bool voluntary) {
-  define(anchor);
-  slots_[anchor].ask(kind) = {bound, scope, pace == Pace::urgent, voluntary, true};
-  live_.insert(anchor);
-  urgent_ |= pace == Pace::urgent;
+void Publisher::ask(const Entry& entry, Audience woken) {
+  define(entry.anchor);
+  const size_t ask = std::ranges::find(kAsks, entry.kind) - kAsks.begin();
+  asks_[key_of(entry.anchor, ask)] = {entry.distance, entry.asked,  entry.guide,
+                                      entry.scope,    entry.urgent, entry.voluntary};
+  slots_[entry.anchor].asks |= 1U << ask;
+  live_.insert(entry.anchor);
+  to_wake_ |= woken;
 }
 
 void Publisher::name_onward(Anchor anchor, LinkNumber link) {
@@ -61,7 +71,8 @@ void Publisher::write_changes(EntryWriter& out, size_t room) {
       write_change(out, anchor);
     }
   }
-  urgent_ &= !live_.empty();
+  if (live_.empty()) to_wake_ = 0;
+  if (asks_.empty() && asks_.bucket_count() > kKeptAsks) asks_.rehash(0);
   for (; has_links() && out.size() + kMaxChange + lists_.back().size() <= room; lists_.pop_back())
     out.add({.kind = Kind::links, .row = lists_.back()}, {});
   links_hurried_ = false;
@@ -80,17 +91,21 @@ void Publisher::write_change(EntryWriter& out, Anchor anchor) {
   } else if (slot.sent != last) {
     out.add({.kind = kind_of_change(last, slot.sent), .anchor = anchor, .distance = slot.sent}, last);
   }
-  if (slot.onward_changed && was_defined && slot.defined)
+  if (slot.onward_changed && was_defined && slot.defined && !slot.sent.retraction())
     out.add({.kind = Kind::onward, .anchor = anchor, .onward = slot.onward}, last);
   slot.onward_changed = false;
-  for (const Kind kind : {Kind::search, Kind::wish}) {
-    const Ask ask = std::exchange(slot.ask(kind), {});
-    if (!ask.waiting) continue;
-    out.add({.kind = kind,
+  for (; slot.asks != 0; slot.asks &= slot.asks - 1) {
+    const size_t which = std::countr_zero(unsigned{slot.asks});
+    const auto found = asks_.find(key_of(anchor, which));
+    const Ask ask = found->second;
+    asks_.erase(found);
+    out.add({.kind = kAsks.at(which),
              .anchor = anchor,
              .scope = ask.scope,
              .urgent = ask.urgent,
              .voluntary = ask.voluntary,
+             .asked = ask.asked,
+             .guide = ask.guide,
              .distance = ask.bound},
             slot.sent);
   }

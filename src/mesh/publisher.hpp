@@ -1,7 +1,10 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "mesh/anchor_set.hpp"
 #include "mesh/anchors.hpp"
+#include "mesh/audience.hpp"
 #include "mesh/mesh.hpp"
 #include "mesh/wire.hpp"
 
@@ -21,9 +24,10 @@ class Publisher {
   void retire(Anchor anchor);
   bool retired(Anchor anchor) const;  // and the neighbours have been told
 
-  void advertise(Anchor anchor, Distance distance, Pace pace);
-  // `kind` is search or wish. It replaces one of that kind that has not gone yet.
-  void ask(Anchor anchor, Entry::Kind kind, Distance bound, uint8_t scope, Pace pace, bool voluntary = false);
+  void advertise(Anchor anchor, Distance distance, Pace pace, Audience waiting = kEveryone);
+  // A search, wish, plea, hail or answer. It replaces one of its kind for that anchor that has not gone yet.
+  void ask(const Entry& entry, Audience woken);
+  void wake(Audience audience) { to_wake_ |= live_.empty() ? 0 : audience; }
   void name_onward(Anchor anchor, LinkNumber link);
   LinkNumber onward(Anchor anchor) const { return anchor < slots_.size() ? slots_[anchor].onward : 0; }
   // Lists of links wait for a batch that is going anyway, unless they are hurried.
@@ -32,7 +36,7 @@ class Publisher {
   bool has_links() const { return !lists_.empty(); }
 
   size_t live() const { return live_.size(); }
-  bool has_urgent() const { return urgent_; }
+  Audience to_wake() const { return to_wake_; }
   bool has_routine() const { return !routine_.empty() || links_hurried_; }
   bool owes_definitions() const { return undefined_ > 0; }
 
@@ -44,10 +48,11 @@ class Publisher {
  private:
   struct Ask {
     Distance bound;
+    uint16_t asked = 0;
+    Anchor guide = 0;
     uint8_t scope = 0;
     bool urgent : 1 = false;
     bool voluntary : 1 = false;
-    bool waiting : 1 = false;
   };
 
   struct Slot {
@@ -57,10 +62,7 @@ class Publisher {
     bool onward_changed : 1 = false;
     bool wanted : 1 = false;
     bool defined : 1 = false;
-    Ask search;
-    Ask wish;
-
-    Ask& ask(Entry::Kind kind) { return kind == Entry::Kind::search ? search : wish; }
+    uint8_t asks : 5 = 0;  // a bit for each kind that is waiting
   };
 
   void set_wanted(Anchor anchor, bool wanted);
@@ -70,7 +72,8 @@ class Publisher {
   Mesh::Listener& listener_;
   std::vector<Slot> slots_;
   AnchorSet live_;
-  bool urgent_ = false;  // some of those are
+  Audience to_wake_ = 0;  // by some of those
+  boost::unordered_flat_map<uint32_t, Ask> asks_;
   AnchorSet routine_;
   std::vector<Buffer> lists_;
   bool links_hurried_ = false;

@@ -4,23 +4,33 @@
 #include <queue>
 #include <span>
 
+#include "mesh/hails.hpp"
 #include "mesh/offers.hpp"
 #include "mesh/vicinity.hpp"
 
 namespace tidemesh::mesh {
 
-// The depth of search within which most repairs end.
+// How many forks a search spreads through. Most repairs end within them.
 inline constexpr uint8_t kNearby = 2;
+// How long the answer to a hail is awaited, and then that to a plea.
+inline constexpr Duration kLongestRepair = 600ms;
 // How long a search or wish is worth answering.
 inline constexpr Duration kPleaLifetime = 1s;
+
+// What a next hop must beat for this router to beat `bound`. Nothing beats metric 0 but a newer seqno, so a
+// bound that runs out has become a seqno request.
+constexpr Distance tightened(Distance bound) {
+  if (bound.metric > 0) --bound.metric;
+  return bound;
+}
 
 // Babel routes to routers (RFC 8966 §3.5), with local repair.
 //
 // Loop freedom needs only that a router's next hop has advertised something strictly better than the router
 // itself ever has. So a router may advertise less than its true metric, and never raises it within a seqno:
 // what it advertises is its feasibility distance. A starved router asks those around it to discount their
-// routes until one is feasible. routes.cpp selects routes, repair.cpp does the asking, detours.cpp carries
-// the packets meanwhile, and runs.cpp chooses among the routes to one box.
+// routes until one is feasible. routes.cpp selects routes, repair.cpp asks nearby and pleas.cpp afar,
+// detours.cpp carries the packets meanwhile, and runs.cpp chooses among the routes to one box.
 class Routes {
  public:
   Routes(Context& context, babel::Speaker& speaker, const Anchors& anchors, Publisher& publisher,
@@ -59,6 +69,10 @@ class Routes {
   void on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uint8_t depth, Pace pace,
                  bool voluntary);
   void on_wish(NeighbourId neighbour, Anchor anchor, Distance bound, Pace pace);
+  // The same as a wish, but it follows the lead toward `guide` for as long as there is one.
+  void on_plea(NeighbourId neighbour, Anchor anchor, Distance bound, Anchor guide, Pace pace, bool voluntary);
+  void on_hail(NeighbourId neighbour, Anchor anchor, uint8_t hops, bool urgent);
+  void on_answer(NeighbourId neighbour, Anchor anchor, uint8_t number, bool urgent);
   // Asks for a new seqno if this router advertises the anchor as nearer than `rival`, and than it is.
   void disclose(Anchor anchor, uint32_t rival);
 
@@ -88,6 +102,8 @@ class Routes {
   std::vector<RouteView> views() const;
 
  private:
+  enum class Run : uint8_t { unnoted, only, one_of_several };  // of its box, in runs_
+
   struct Route {
     Time since;         // it was gained, or retracted
     Time renewed;       // it took its seqno
@@ -100,6 +116,7 @@ class Routes {
     bool repaired = false;    // in this seqno, so its metric may be far below the true one
     bool advertised = false;
     bool in_review = false;
+    Run run = Run::unnoted;
     uint8_t detour = 0;         // its slot
     uint8_t looks_to_wait = 0;  // before disclose_losses() asks for a seqno again
 
@@ -114,16 +131,35 @@ class Routes {
     Pace pace = Pace::live;
     bool voluntary = false;  // the asker's route works, so no packet may be dropped for its sake
     bool repeated = false;   // it had been made before `at`
+    Audience askers = 0;
   };
+
+  enum Step : uint8_t { kAskNeighbours, kAskNearby, kHailNearest, kHailAll, kSteps };
 
   // This router's own hunt for a feasible route.
   struct Search {
-    uint8_t round = 0;
-    bool among_many = false;  // in its last round so far
-    Time due;                 // never, while it waits for the verdict on a suspect link
+    uint8_t round = 0;    // the next Step, or once the route is retracted the seqno requests made
+    uint8_t guesses = 0;  // pleas that followed another router's lead
+    bool brief = false;   // it ends without a hail
+    Time pleaded;
+    Time due;  // never, while it waits for the verdict on a suspect link
   };
 
-  enum class Task : uint8_t { review, search, wish };
+  // The pleas for all the missing routers go together.
+  struct Pleading {
+    Time hailed;
+    Time until;  // those that have gone may still be granted
+    Time due = kNever;
+    Anchor guide = kSelf;  // the first that has answered since
+  };
+
+  // The routes that were retracted in this turn.
+  struct Losses {
+    size_t count = 0;
+    Audience dependents = 0;
+  };
+
+  enum class Task : uint8_t { review, search };
   using Timer = std::tuple<Time, Anchor, Task>;
 
   Anchor end() const { return routes_.size(); }
@@ -139,6 +175,7 @@ class Routes {
   bool still_there(NeighbourId neighbour, Anchor anchor) const;
   std::optional<NeighbourId> replacement(Anchor anchor) const;
   std::optional<NeighbourId> improvement(Anchor anchor) const;
+  bool concerns(NeighbourId neighbour, const Offers& offers, Anchor anchor, Distance before) const;
   void select(Anchor anchor, bool retracted = false);
   void set_next_hop(Anchor anchor, std::optional<NeighbourId> via);
   void install(Anchor anchor, NeighbourId neighbour, const NextHop& hop);
@@ -146,7 +183,7 @@ class Routes {
   void begin_installing();
   void drop_trail(Anchor anchor);
   void advertise(Anchor anchor);
-  void publish(Anchor anchor, Pace pace);
+  void publish(Anchor anchor, Pace pace, Audience waiting = kEveryone);
   void retract(Anchor anchor);
   bool leaving(Anchor anchor) const;
   bool leaves_dying_link(Anchor anchor, uint32_t from, uint32_t to) const;
@@ -158,6 +195,10 @@ class Routes {
   void starve(Anchor anchor, bool retracted);
   void start_search(Anchor anchor, Duration delay);
   void continue_search(Anchor anchor);
+  void give_up(Anchor anchor);
+  void look_again();
+  void search_nearby(Anchor anchor, Distance bound, uint8_t depth, Pace pace, bool voluntary);
+  void wish(Anchor anchor, Distance bound, NeighbourId neighbour, Pace pace);
   bool has_much_shorter(Anchor anchor) const;
   void seek_shorter(Anchor anchor);
   bool loses_packets(NeighbourId neighbour) const;
@@ -165,10 +206,19 @@ class Routes {
   void reclaim_routes(NeighbourId neighbour);
   void ask_for_true_metrics(Anchor anchor);
   std::optional<NeighbourId> way_for_plea(Anchor anchor, bool fit_or_not = false) const;
-  std::optional<Pace> grant_pleas(Anchor anchor, Distance& distance);
-  void help(Anchor anchor, Distance bound, Pace pace, Duration delay);
+  std::optional<Pace> grant_pleas(Anchor anchor, Distance& distance, Audience& askers);
+  void help(NeighbourId asker, Anchor anchor, Distance bound, Pace pace);
   void pass_on_wish(Anchor anchor);
   void expire_pleas();
+
+  // pleas.cpp
+  Time hail(Anchor anchor);
+  void hail_nearest();
+  Audience hearers_of(NeighbourId neighbour) const;
+  void on_lead(Anchor anchor);
+  std::optional<NeighbourId> lead(Anchor anchor) const;
+  void follow_leads();
+  void plead(Anchor anchor, Distance bound, Anchor guide, Pace pace, bool voluntary);
 
   // detours.cpp
   bool anchored() const;
@@ -197,16 +247,24 @@ class Routes {
   Mesh::Listener& listener_;
 
   Vicinity vicinity_;
+  Hails hails_{context_, publisher_, [this](NeighbourId neighbour) { return hearers_of(neighbour); }};
   std::vector<Detour> detours_;  // from slot 1 on
   bool detours_outdated_ = false;
   ByNeighbour<Offers> offers_;
   std::vector<Route> routes_;
   std::vector<Anchor> runs_;  // the anchors that have been offered, in the order of their ids
+  Anchor only_run_ = kSelf;
   size_t reachable_ = 1;
   uint32_t reach_sum_ = mix(context_.id.value);
   boost::unordered_flat_map<Anchor, Search> searches_;
   boost::unordered_flat_map<Anchor, Plea> from_next_hop_;  // met by finding another next hop
   boost::unordered_flat_map<Anchor, Plea> from_others_;    // met through the present one
+  std::vector<Anchor> unhailed_;                           // in this turn
+  Pleading pleading_;
+  AnchorSet given_up_;  // the offers that remain for these are not trusted yet
+  Time second_look_at_ = kNever;
+  Losses losses_;
+  TokenBucket great_losses_{2, 4};  // that may wake the neighbours
   std::vector<Anchor> missed_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   Time refresh_at_;

@@ -13,12 +13,15 @@ constexpr Duration kLossesApart = 3s;
 }  // namespace
 
 std::span<const Anchor> Routes::note_run(Anchor anchor) {
+  Route& route = routes_[anchor];
+  if (route.run == Run::only) return {&(only_run_ = anchor), 1};
   const auto id_of = [&](Anchor run) { return anchors_.id_of(run); };
-  const auto place = std::ranges::lower_bound(runs_, id_of(anchor), {}, id_of);
-  if (place == runs_.end() || *place != anchor) runs_.insert(place, anchor);
+  if (route.run == Run::unnoted)
+    runs_.insert(std::ranges::lower_bound(runs_, id_of(anchor), {}, id_of), anchor);
   const auto box_of = [&](Anchor run) { return id_of(run).hardware(); };
-  return {std::ranges::lower_bound(runs_, box_of(anchor), {}, box_of),
-          std::ranges::upper_bound(runs_, box_of(anchor), {}, box_of)};
+  const std::span<const Anchor> runs = std::ranges::equal_range(runs_, box_of(anchor), {}, box_of);
+  for (const Anchor run : runs) routes_[run].run = runs.size() == 1 ? Run::only : Run::one_of_several;
+  return runs;
 }
 
 bool Routes::trail_leads_to(Anchor anchor) const {
@@ -90,14 +93,17 @@ void Routes::route_box(uint32_t hardware, std::span<const Anchor> runs) {
 void Routes::on_run_changed(Anchor anchor) { route_box(anchors_.id_of(anchor).hardware(), note_run(anchor)); }
 
 void Routes::on_offer_came_or_went(Anchor anchor) {
-  if (note_run(anchor).size() > 1) on_run_changed(anchor);
+  if (routes_[anchor].run == Run::unnoted) note_run(anchor);
+  if (routes_[anchor].run == Run::one_of_several) on_run_changed(anchor);
 }
 
 void Routes::forget(Anchor anchor) {
+  grown_to(routes_, anchor);
   const std::span<const Anchor> runs = note_run(anchor);
   std::vector<Anchor> others;
   std::ranges::remove_copy(runs, std::back_inserter(others), anchor);
   std::erase(runs_, anchor);
+  routes_[anchor].run = Run::unnoted;
   route_box(anchors_.id_of(anchor).hardware(), others);
 }
 

@@ -128,39 +128,43 @@ void Session::on_malformed() {
 }
 
 bool Session::apply_entries(Bytes bytes) {
-  const auto entries = read_entries(bytes);
-  if (!entries) {
-    on_malformed();
-    return false;
-  }
-  for (const Entry& entry : *entries) apply(entry);
-  return true;
+  EntryReader entries(bytes);
+  while (const Entry* entry = entries.next()) apply(*entry);
+  if (!entries.ok()) on_malformed();
+  return entries.ok();
 }
 
 void Session::apply(const Entry& entry) {
   if (entry.kind == Kind::define) return define(entry);
   if (entry.kind == Kind::retire) return undefine(entry.anchor);
   if (entry.kind == Kind::links) return shared_.routes.on_links(entry.row);
-  const bool for_us = entry.kind == Kind::wish && entry.scope == tag_of(shared_.context.id);
+  const bool directed = entry.kind == Kind::wish || entry.kind == Kind::plea;
+  if (directed && entry.asked != tag_of(shared_.context.id, entry.kind)) return;
   const auto anchor = translate(entry.anchor);
   if (!anchor) {
-    const bool pressing = for_us || (entry.kind == Kind::search && entry.urgent && entry.scope > kNearby);
+    const bool pressing =
+        directed || (entry.urgent && (entry.kind != Kind::search || entry.scope >= kNearby));
     if (!pressing || synced() || entry.anchor >= kMaxAnchors) return;
-    early_pleas_[entry.anchor] = {entry, shared_.context.now};
+    early_pleas_[entry.anchor][entry.kind] = {entry, shared_.context.now};
     return fetch_out_of_turn();
   }
   Routes& routes = shared_.routes;
   if (entry.kind == Kind::onward) return routes.on_onward(neighbour_, *anchor, entry.onward);
+  if (entry.kind == Kind::hail) return routes.on_hail(neighbour_, *anchor, entry.scope, entry.urgent);
+  if (entry.kind == Kind::answer) return routes.on_answer(neighbour_, *anchor, entry.scope, entry.urgent);
   const Distance distance = entry.resolve(routes.heard(neighbour_, *anchor));
   const Pace pace = entry.urgent ? Pace::urgent : Pace::live;
-  if (entry.kind != Kind::search && entry.kind != Kind::wish) {
+  if (entry.kind != Kind::search && !directed) {
     routes.on_update(neighbour_, *anchor, distance);
   } else if (distance.retraction()) {
     shared_.context.count("mesh.malformed");
   } else if (entry.kind == Kind::search) {
     routes.on_search(neighbour_, *anchor, distance, entry.scope, pace, entry.voluntary);
-  } else if (for_us) {
+  } else if (entry.kind == Kind::wish) {
     routes.on_wish(neighbour_, *anchor, distance, pace);
+  } else {
+    const Anchor guide = entry.guide == 0 ? *anchor : translate(entry.guide).value_or(*anchor);
+    routes.on_plea(neighbour_, *anchor, distance, guide, pace, entry.voluntary);
   }
 }
 
@@ -179,9 +183,13 @@ void Session::define(const Entry& entry) {
   shared_.routes.on_onward(neighbour_, *anchor, entry.onward);
   const auto early = early_pleas_.extract(entry.anchor);
   if (!early) return;
-  // Its bound may be relative to a route that has gone since.
-  const auto& [plea, heard] = early.mapped();
-  if (shared_.context.now < heard + kPleaLifetime && !plea.resolve(entry.distance).retraction()) apply(plea);
+  for (const auto& [kind, kept] : early.mapped()) {
+    // Its bound may be relative to a route that has gone since.
+    const auto& [plea, heard] = kept;
+    if (shared_.context.now < heard + kPleaLifetime &&
+        !(plea.relative && plea.resolve(entry.distance).retraction()))
+      apply(plea);
+  }
 }
 
 void Session::undefine(Anchor theirs) {

@@ -89,8 +89,9 @@ class Session {
   uint16_t span_ = 0;
   std::vector<RouterId> named_;    // until their rows come
   uint32_t reach_difference_ = 0;  // at the last page
-  // Searches and wishes that came before their anchor's page, by the neighbour's number. None is sent twice.
-  std::map<Anchor, std::pair<Entry, Time>> early_pleas_;
+  // Searches and the like that came before their anchor's page, by the neighbour's number. None is sent
+  // twice.
+  std::map<Anchor, std::map<Entry::Kind, std::pair<Entry, Time>>> early_pleas_;
   Time fetch_at_;
   unsigned unanswered_ = 0;
   State state_ = State::live;

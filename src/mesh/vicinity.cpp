@@ -118,6 +118,18 @@ const Vicinity::List* Vicinity::list_of(uint32_t hardware) const {
   return nullptr;
 }
 
+Audience Vicinity::shared_with(RouterId neighbour) const {
+  const auto own = lists_.find(context_.id);
+  const auto theirs = lists_.find(neighbour);
+  Audience shared = 0;
+  if (own == lists_.end() || theirs == lists_.end()) return shared;
+  for (const Link link : own->second.links) {
+    if (std::ranges::any_of(theirs->second.links, [&](Link other) { return other.peer == link.peer; }))
+      shared |= only(neighbour_at(link.number));
+  }
+  return shared;
+}
+
 std::vector<Detour> Vicinity::ways_round(LinkNumber link, RouterId neighbour,
                                          const std::vector<Link>& first) const {
   const uint32_t avoided = neighbour.hardware();

@@ -31,6 +31,8 @@ class Vicinity {
   // Needs no wake-up of its own, since a Hello is always due soon.
   void poll();
 
+  // The links that this router has to routers which that one has a link to as well.
+  Audience shared_with(RouterId neighbour) const;
   // The shortest way to that neighbour, and to each of its own, that begins with one of the `first` links.
   std::vector<Detour> ways_round(LinkNumber link, RouterId neighbour, const std::vector<Link>& first) const;
 

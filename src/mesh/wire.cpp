@@ -42,6 +42,12 @@ void read_bound(Reader& in, Entry& entry) {
   entry.distance = entry.relative ? Distance{0, static_cast<uint16_t>(below - 1)} : read_distance(in);
 }
 
+uint8_t read_with_urgency(Reader& in, Entry& entry) {
+  const uint8_t both = in.u8();
+  entry.urgent = both % 2 != 0;
+  return both >> 1;
+}
+
 void read_body(Reader& in, Entry& entry) {
   switch (entry.kind) {
     case Kind::define:
@@ -67,11 +73,23 @@ void read_body(Reader& in, Entry& entry) {
     case Kind::update:
       entry.distance = read_distance(in);
       break;
+    case Kind::hail:
+    case Kind::answer:
+      entry.scope = read_with_urgency(in, entry);
+      break;
     case Kind::search:
-    case Kind::wish: {
-      const uint8_t scope = in.u8();
-      entry.scope = scope >> 1;
-      entry.urgent = scope % 2 != 0;
+      entry.scope = read_with_urgency(in, entry);
+      read_bound(in, entry);
+      break;
+    case Kind::wish:
+      entry.asked = read_with_urgency(in, entry);
+      read_bound(in, entry);
+      break;
+    case Kind::plea: {
+      entry.asked = in.u16();
+      const uint16_t guide = in.u16();
+      entry.guide = guide >> 1;
+      entry.urgent = guide % 2 != 0;
       read_bound(in, entry);
       break;
     }
@@ -81,6 +99,7 @@ void read_body(Reader& in, Entry& entry) {
 }
 
 void write_body(Writer& out, const Entry& entry, Distance last) {
+  const int urgent = entry.urgent ? 1 : 0;
   switch (entry.kind) {
     case Kind::define:
       write_distance(out.u64(entry.id.value), entry.distance);
@@ -104,36 +123,28 @@ void write_body(Writer& out, const Entry& entry, Distance last) {
     case Kind::update:
       write_distance(out, entry.distance);
       break;
+    case Kind::hail:
+    case Kind::answer:
+      out.u8(entry.scope << 1 | urgent);
+      break;
     case Kind::search:
+      write_bound(out.u8(entry.scope << 1 | urgent), entry, last);
+      break;
     case Kind::wish:
-      write_bound(out.u8(entry.scope << 1 | (entry.urgent ? 1 : 0)), entry, last);
+      write_bound(out.u8(entry.asked << 1 | urgent), entry, last);
+      break;
+    case Kind::plea:
+      write_bound(out.u16(entry.asked).u16(entry.guide << 1 | urgent), entry, last);
       break;
   }
 }
 
-// Entries of such a kind can be grouped. Their bodies have seven bytes at most.
+// Entries of such a kind can be grouped.
 bool names_routes(Kind kind) { return kind != Kind::define && kind != Kind::links; }
 
 size_t size_of_varint(uint32_t number) { return (std::bit_width(number | 1) + 6) / 7; }
 
-// For each of a group's further anchors. False if they are malformed.
-bool repeat_last(std::vector<Entry>& entries, Bytes further) {
-  Entry entry = entries.back();
-  uint32_t gap = 0;
-  unsigned left = 1;
-  for (size_t bit = 0; bit < 8 * further.size(); ++bit) {
-    gap = gap << 1 | (further[bit / 8] >> (7 - bit % 8) & 1);
-    if (entry.anchor + gap >= kMaxAnchors) return false;
-    if (gap == 0) {
-      ++left;
-    } else if (--left == 0) {
-      entry.anchor += std::exchange(gap, 0);
-      entries.push_back(entry);
-      left = 1;
-    }
-  }
-  return gap == 0 && names_routes(entry.kind);
-}
+bool is_ask(Kind kind) { return kind == Kind::search || kind == Kind::wish || kind >= Kind::hail; }
 
 }  // namespace
 
@@ -151,17 +162,8 @@ Kind kind_of_change(Distance last, Distance next) {
   return next.seqno == static_cast<uint16_t>(last.seqno + 1) ? Kind::next_seqno : Kind::update;
 }
 
-// Elias's gamma code: a zero for each bit of the step but one, and then the step.
-void EntryWriter::Group::add(Anchor anchor) {
-  const unsigned gap = anchor - std::exchange(last, anchor);
-  for (unsigned left = 2 * std::bit_width(gap) - 1; left-- > 0; ++bits) {
-    if (bits % 8 == 0) further.push_back(0);
-    further.back() |= (gap >> left & 1) << (7 - bits % 8);
-  }
-}
-
 bool EntryWriter::Group::brief() const {
-  return further.empty() && kind != kLongForm && static_cast<uint8_t>(kind) >> kKindBits == 0;
+  return bits == 0 && kind != kLongForm && static_cast<uint8_t>(kind) >> kKindBits == 0;
 }
 
 uint32_t EntryWriter::Group::head() const {
@@ -169,68 +171,125 @@ uint32_t EntryWriter::Group::head() const {
 }
 
 size_t EntryWriter::Group::size_beside_body() const {
-  return size_of_varint(head()) + (brief() ? 0 : 1 + size_of_varint(further.size()) + further.size());
+  return size_of_varint(head()) + (brief() ? 0 : 1 + size_of_varint(further()) + further());
 }
 
 void EntryWriter::add(const Entry& entry, Distance last) {
   const size_t start = bodies_.size();
   write_body(bodies_, entry, last);
   const Bytes body = bodies_.bytes().subspan(start);
-  if (names_routes(entry.kind)) {
+  if (names_routes(entry.kind) && body.size() < sizeof(uint64_t)) {
     uint64_t content = 0;
     for (const uint8_t byte : body) content = content << 8 | byte;
     const auto [found, first] = by_content_.try_emplace(content << 8 | static_cast<uint8_t>(entry.kind));
     if (!first && groups_[found->second].last < entry.anchor) {
-      Group& group = groups_[found->second];
-      size_ -= group.size_beside_body();
-      group.add(entry.anchor);
-      size_ += group.size_beside_body();
-      return;
+      bodies_.truncate(start);
+      return extend(groups_[found->second], entry.anchor);
     }
     found->second = groups_.size();
   }
   const Anchor step = (entry.anchor + kMaxAnchors - std::exchange(previous_, entry.anchor)) % kMaxAnchors;
-  groups_.push_back({entry.kind, step, entry.anchor, start, body.size()});
+  groups_.push_back({.kind = entry.kind,
+                     .step = step,
+                     .last = entry.anchor,
+                     .body_at = static_cast<uint32_t>(start),
+                     .body_size = static_cast<uint32_t>(body.size())});
   size_ += groups_.back().size_beside_body() + body.size();
 }
 
+void EntryWriter::extend(Group& group, Anchor anchor) {
+  const Anchor gap = anchor - std::exchange(group.last, anchor);
+  const auto index = static_cast<uint16_t>(steps_.size());
+  steps_.push_back({gap});
+  (group.bits == 0 ? group.first_step : steps_[group.last_step].next) = index;
+  group.last_step = index;
+  size_ -= group.size_beside_body();
+  group.bits += 2 * std::bit_width(gap) - 1;
+  size_ += group.size_beside_body();
+}
+
+// Elias's gamma code: a zero for each bit of the step but one, and then the step.
+void EntryWriter::write_steps(const Group& group) {
+  uint64_t bits = 0;
+  unsigned held = 0;
+  for (size_t index = group.first_step;; index = steps_[index].next) {
+    const unsigned width = 2 * std::bit_width(steps_[index].gap) - 1;
+    bits = bits << width | steps_[index].gap;
+    for (held += width; held >= 8; held -= 8) out_.u8(bits >> (held - 8));
+    if (index == group.last_step) break;
+  }
+  if (held > 0) out_.u8(bits << (8 - held));
+}
+
 Bytes EntryWriter::bytes() {
-  out_ = {};
+  out_.clear();
   for (const Group& group : groups_) {
     out_.varint(group.head());
-    if (!group.brief())
-      out_.u8(static_cast<uint8_t>(group.kind)).varint(group.further.size()).put(group.further);
+    if (!group.brief()) out_.u8(static_cast<uint8_t>(group.kind)).varint(group.further());
+    if (group.bits > 0) write_steps(group);
     out_.put(bodies_.bytes().subspan(group.body_at, group.body_size));
   }
   return out_.bytes();
 }
 
-std::optional<std::vector<Entry>> read_entries(Bytes bytes) {
-  Reader section(bytes);
-  std::vector<Entry> entries;
-  entries.reserve(section.size() / 3);
-  Anchor anchor = 0;
-  bool grouped = false;
-  while (!section.empty()) {
-    const uint32_t head = section.varint();
-    anchor = (anchor + (head >> kKindBits)) % kMaxAnchors;
-    Entry entry{.kind = static_cast<Kind>(head % (1 << kKindBits)), .anchor = anchor};
-    Bytes further;
-    if (entry.kind == kLongForm) {
-      entry.kind = static_cast<Kind>(section.u8());
-      further = section.take(section.varint());
-    }
-    read_body(section, entry);
-    entries.push_back(entry);
-    if (!further.empty() && !repeat_last(entries, further)) return std::nullopt;
-    grouped |= !further.empty();
+void EntryWriter::clear() {
+  groups_.clear();
+  steps_.clear();
+  if (!by_content_.empty()) by_content_.clear();
+  bodies_.clear();
+  size_ = 0;
+  previous_ = 0;
+}
+
+const Entry* EntryReader::next() { return next_in_group() || next_group() ? &entry_ : nullptr; }
+
+bool EntryReader::next_in_group() {
+  const size_t end = 8 * steps_.size();
+  const auto take = [&] {
+    const size_t bit = bit_++;
+    return steps_[bit / 8] >> (7 - bit % 8) & 1;
+  };
+  unsigned zeros = 0;
+  for (;; ++zeros) {
+    if (bit_ == end) return false;
+    if (take() != 0) break;
   }
-  if (!section.ok()) return std::nullopt;
-  // A bound is relative to the change that goes with it.
-  if (grouped)
-    std::stable_partition(entries.begin(), entries.end(),
-                          [](const Entry& entry) { return entry.kind < Kind::search; });
-  return entries;
+  uint32_t gap = 1;
+  for (; zeros > 0 && bit_ < end && gap < kMaxAnchors; --zeros) gap = gap << 1 | take();
+  if (zeros > 0 || entry_.anchor + gap >= kMaxAnchors) {
+    in_.fail();
+    return false;
+  }
+  entry_.anchor += gap;
+  return true;
+}
+
+bool EntryReader::next_group() {
+  steps_ = {};
+  bit_ = 0;
+  while (in_.ok()) {
+    if (in_.empty()) {
+      if (!passed_over_ || std::exchange(second_pass_, true)) return false;
+      std::tie(in_, first_) = *passed_over_;
+    }
+    const std::pair place(in_, first_);
+    const uint32_t head = in_.varint();
+    first_ = (first_ + (head >> kKindBits)) % kMaxAnchors;
+    entry_ = {.kind = static_cast<Kind>(head % (1 << kKindBits)), .anchor = first_};
+    Bytes steps;
+    if (entry_.kind == kLongForm) {
+      entry_.kind = static_cast<Kind>(in_.u8());
+      steps = in_.take(in_.varint());
+    }
+    read_body(in_, entry_);
+    if (!steps.empty() && !names_routes(entry_.kind)) in_.fail();
+    if (in_.ok() && is_ask(entry_.kind) == second_pass_) {
+      steps_ = steps;
+      return true;
+    }
+    if (!passed_over_) passed_over_ = place;
+  }
+  return false;
 }
 
 }  // namespace tidemesh::mesh

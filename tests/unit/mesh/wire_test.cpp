@@ -18,6 +18,13 @@ Buffer encode(const Entry& entry, Distance last) {
   return {bytes.begin(), bytes.end()};
 }
 
+std::optional<std::vector<Entry>> read_entries(Bytes bytes) {
+  std::vector<Entry> entries;
+  EntryReader in(bytes);
+  while (const Entry* entry = in.next()) entries.push_back(*entry);
+  return in.ok() ? std::optional(entries) : std::nullopt;
+}
+
 std::vector<Entry> decode(Bytes bytes) { return read_entries(bytes).value_or(std::vector<Entry>{}); }
 
 TEST(Entries, CarryEveryChangeOfDistance) {
