@@ -36,6 +36,12 @@ add_test(NAME scenario.brief-merge-leaves-no-lease-without-its-location-on-other
          COMMAND sh -c [[seq 30 | xargs -n 1 "$0" run "$1" --engine sim --threads 1 --quiet --seed]]
                  $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/brief-merge-leaves-no-lease-without-its-location.sim.jsonl)
 
+# Half of all seeds bring its NAK. Every one must hold, and one at least must have it.
+add_test(NAME scenario.found-firm-again-after-a-revocation-on-other-seeds
+         COMMAND sh -c [[seq 30 | xargs -I SEED "$0" run "$1" --engine sim --threads 1 --quiet --seed SEED --out revoked/SEED &&
+                         grep -qE '"naks": *[1-9]' revoked/*/report.json]]
+                 $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/found-firm-again-after-a-revocation.sim.jsonl)
+
 add_test(NAME scenario.merge-among-slow-routers
          COMMAND sh -c [[python3 "$1" >merge.jsonl && "$0" run merge.jsonl --engine sim --threads 1 --quiet --seed 2]]
                  $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/slow_merge.py)
