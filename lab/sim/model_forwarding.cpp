@@ -50,7 +50,7 @@ void ModelForwarding::set_radio(bool up) {
                        up ? std::optional(os::MeshLink{kRadioIndex, mac, link_local(mac)}) : std::nullopt);
 }
 
-void ModelForwarding::set_host(Ipv4 address, uint16_t entry) {
+void ModelForwarding::set_host(Ipv4 address, bpf::HostEntry entry) {
   if ((host_entry(address) & bpf::kLocal) != 0) preserved_.in_use.erase(address);
   MapForwarding::set_host(address, entry);
   if (facts_.watch.covers(address)) {
@@ -60,15 +60,22 @@ void ModelForwarding::set_host(Ipv4 address, uint16_t entry) {
     facts_.watch.suspect(facts_.index, address);
   }
   if (!facts_.tracer.active() || !facts_.tracer.wants(facts_.index, address)) return;
-  const std::string where = entry == 0                   ? "dropped"
-                            : (entry & bpf::kLocal) != 0 ? "delivered here"
-                                                         : way_of(entry);
+  const std::string where = entry.place == 0 ? "dropped"
+                            : (entry.place & bpf::kLocal) != 0
+                                ? "delivered here"
+                                : way_of(run_of(address).value_or(entry.place));
   facts_.tracer.print(facts_.index, fmt::format("route {} {}", to_string(address), where));
 }
 
 std::optional<Anchor> ModelForwarding::anchor_of(Ipv4 address) const {
   const uint16_t entry = host_entry(address);
   return entry != 0 && entry < bpf::kLocal ? std::optional(entry) : std::nullopt;
+}
+
+std::optional<Anchor> ModelForwarding::run_of(Ipv4 address) const {
+  const auto anchor = anchor_of(address);
+  const bpf::Tables& tables = programs().shared();
+  return anchor ? std::optional<Anchor>(tables.routers.anchor_of(tables.boxes[*anchor])) : std::nullopt;
 }
 
 std::string ModelForwarding::way_of(Anchor anchor) {
@@ -80,7 +87,7 @@ std::string ModelForwarding::way_of(Anchor anchor) {
 bool ModelForwarding::traces(Anchor anchor) const {
   if (!facts_.tracer.active()) return false;
   const Ipv4 traced = facts_.tracer.address();
-  return facts_.tracer.wants(facts_.index) || (facts_.pool.leasable(traced) && anchor_of(traced) == anchor);
+  return facts_.tracer.wants(facts_.index) || (facts_.pool.leasable(traced) && run_of(traced) == anchor);
 }
 
 void ModelForwarding::route_anchor(Anchor anchor, const std::optional<NextHop>& via) {
@@ -107,6 +114,15 @@ void ModelForwarding::set_detour(uint8_t slot, const Detour& detour) {
 void ModelForwarding::anchor_router(uint32_t hardware, std::optional<Anchor> anchor) {
   MapForwarding::anchor_router(hardware, anchor);
   facts_.watch.suspect_exit(facts_.index, hardware);
+  if (anchor && !watched_.empty()) facts_.watch.suspect(facts_.index, *anchor);
+}
+
+void ModelForwarding::set_heir(Anchor anchor, std::optional<uint32_t> hardware) {
+  MapForwarding::set_heir(anchor, hardware);
+  if (!watched_.empty()) facts_.watch.suspect(facts_.index, anchor);
+  if (traces(anchor))
+    facts_.tracer.print(facts_.index, fmt::format("heir of anchor {} {}", anchor,
+                                                  facts_.tracer.via(hardware.value_or(kNone))));
 }
 
 void ModelForwarding::route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) {

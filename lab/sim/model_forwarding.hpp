@@ -54,6 +54,7 @@ class ModelForwarding final : public Loaded, public os::MapForwarding {
   void detour_anchor(Anchor anchor, uint8_t slot) override;
   void set_detour(uint8_t slot, const Detour& detour) override;
   void anchor_router(uint32_t hardware, std::optional<Anchor> anchor) override;
+  void set_heir(Anchor anchor, std::optional<uint32_t> hardware) override;
   void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) override;
   void forget_prefix(const Prefix& prefix) override;
   void preserve(Anchor anchor, const Preserved::Source& source) override;
@@ -77,11 +78,13 @@ class ModelForwarding final : public Loaded, public os::MapForwarding {
   // The addresses in the watch's sample that have ever had a host route here.
   const std::vector<Ipv4>& watched() const { return watched_; }
   std::optional<Anchor> anchor_of(Ipv4 address) const;
+  // The run of that anchor's router whose route is followed.
+  std::optional<Anchor> run_of(Ipv4 address) const;
 
  private:
   void before_delivering(uint32_t /*place*/, Ipv4 /*address*/, Mac /*phone*/) override {}
   void on_too_many_phones() override { throw std::length_error("it has too many phones to deliver to"); }
-  void set_host(Ipv4 address, uint16_t entry) override;
+  void set_host(Ipv4 address, bpf::HostEntry entry) override;
   void shape(const NextHop& to) override;
 
   bool traces(Anchor anchor) const;

@@ -73,18 +73,21 @@ int Programs::run(Name program, Frame& frame, Time now, std::vector<Frame>& clon
   return result;
 }
 
-std::optional<Programs::Way> Programs::way_to(Ipv4 address, Time now) const {
+std::optional<Programs::Way> Programs::way_to(Ipv4 address, Stamp stamp, Time now) const {
   helpers::Run run{maps_.data(), tables_, border_, static_cast<uint64_t>(now.time_since_epoch() / 1ns)};
   helpers::running = &run;
-  bpf::Hop hop{};
-  __u32 anchor = 0;
-  find_hop({.destination = {{0, 0, swapped(0xffffU), swapped(address.value)}}}, hop, anchor);
-  const bpf::Itinerary& detour = tables.detours[bpf::detour_of(anchor, 0)];
+  const bpf::Packet packet{.destination = {{0, 0, swapped(0xffffU), swapped(address.value)}},
+                           .wrapping = {stamp.word},
+                           .tag = stamp.tag};
+  const bpf::Stamp next = stamp_for(packet);
+  const bpf::Step step = next.wrapping.word != 0 ? bpf::step_toward(next.anchor) : find_step(packet);
+  const bpf::Hop& hop = tables.hops[step.place % bpf::kHops];
+  const bpf::Itinerary& detour = tables.detours[bpf::detour_of(step.anchor)];
   helpers::running = nullptr;
   // A hop that is closed counts, since it may open with no change of route.
-  Way way;
+  Way way{{next.wrapping.word & ~bpf::Wrapping::kTurns, next.tag}};
   std::copy_n(hop.macs, way.neighbour.bytes.size(), way.neighbour.bytes.begin());
-  if (hop.interface == kAccessIndex || way.neighbour == Mac{}) return std::nullopt;
+  if (step.is_local() || way.neighbour == Mac{}) return std::nullopt;
   if (detour.hops.first() != 0) way.detour_end = detour.end;
   return way;
 }

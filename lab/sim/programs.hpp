@@ -11,8 +11,16 @@ class Programs {
   // Those for bridges' ports and a border's LAN have no interface here.
   enum Name : uint8_t { access_in, mesh_in, mesh_out, hub_out, uplink_in, copy_access, copy_delivered };
 
+  // What a packet carries, but for the count of turns that would end a loop.
+  struct Stamp {
+    uint32_t word = 0;
+    uint16_t tag = 0;
+    bool operator==(const Stamp&) const = default;
+  };
+
   // Where the routes lead.
   struct Way {
+    Stamp stamp;
     Mac neighbour;
     std::optional<uint32_t> detour_end;  // the lasting id of the router that a detour takes it to instead
   };
@@ -22,7 +30,8 @@ class Programs {
   // Gives the program's result, and adds any frames that it has cloned.
   int run(Name program, Frame& frame, Time now, std::vector<Frame>& clones);
   // None unless that is to a neighbour. It changes nothing, so any thread may ask.
-  std::optional<Way> way_to(Ipv4 address, Time now) const;
+  std::optional<Way> way_to(Ipv4 address, Stamp stamp, Time now) const;
+  const bpf::Tables& shared() const { return *tables_; }
 
   // By its name in bpf/maps.hpp. Tables is in ".bss".
   std::shared_ptr<ModelMap>& map(std::string_view name);

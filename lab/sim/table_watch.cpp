@@ -7,39 +7,40 @@ namespace tidemesh::lab {
 namespace {
 
 // No packet outlives its TTL.
-constexpr int kLongestLoop = 255;
+constexpr size_t kLongestLoop = 255;
 
 // A border's outbound address stands for the packets that are wrapped toward it.
 constexpr uint32_t kWrapped = uint32_t{admin::kOutboundRange.bytes[0]} << 24;
 
-std::optional<Programs::Way> way_to(const Kernel& kernel, Ipv4 address) {
-  return kernel.in_charge() != nullptr ? kernel.in_charge()->programs().way_to(address, kernel.clock())
-                                       : std::nullopt;
-}
+struct Step {
+  RouterIndex router = 0;
+  bool detour = false;  // that led to it, which counts as one hop
+};
 
-// A detour counts as one hop, to its end.
-std::optional<RouterIndex> next_router(const Kernel& kernel, Ipv4 address) {
-  const auto way = way_to(kernel, address);
-  return way ? std::optional(way->detour_end.value_or(number_of(way->neighbour))) : std::nullopt;
-}
-
-// The routers on the way from `start` back to it, or none.
-std::vector<RouterIndex> loop_through(RouterIndex start, Ipv4 address,
-                                      std::span<const Kernel* const> kernels) {
-  std::array<RouterIndex, kLongestLoop + 1> path{start};
-  for (int hops = 1; hops <= kLongestLoop; ++hops) {
-    const auto next = next_router(*kernels[path[hops - 1]], address);
-    if (!next) break;
-    path[hops] = *next;
-    if (*next == start) return {path.begin(), path.begin() + hops + 1};
+// The way from `start` until a packet leaves it again with the same stamp, or nothing.
+std::vector<Step> loop_through(RouterIndex start, Ipv4 address, std::span<const Kernel* const> kernels) {
+  thread_local std::vector<Step> path;
+  path.assign(1, {start});
+  Programs::Stamp first;
+  for (Programs::Stamp stamp; path.size() <= kLongestLoop;) {
+    const Kernel& kernel = *kernels[path.back().router];
+    const auto way = kernel.in_charge() != nullptr
+                         ? kernel.in_charge()->programs().way_to(address, stamp, kernel.clock())
+                         : std::nullopt;
+    if (!way) break;
+    stamp = way->stamp;
+    if (path.size() == 1) first = stamp;
+    if (path.size() > 1 && path.back().router == start && stamp == first) return path;
+    path.push_back({way->detour_end.value_or(number_of(way->neighbour)), way->detour_end.has_value()});
   }
   return {};
 }
 
-bool passable(const std::vector<RouterIndex>& path, Ipv4 address, std::span<const Kernel* const> kernels,
-              const Truth& truth) {
-  const auto blocked = [&](RouterIndex from, RouterIndex to) {
-    if (way_to(*kernels[from], address).value().detour_end) return false;
+bool passable(const std::vector<Step>& path, const Truth& truth) {
+  const auto blocked = [&](Step last, Step next) {
+    const RouterIndex from = last.router;
+    const RouterIndex to = next.router;
+    if (next.detour) return false;
     return std::ranges::none_of(truth.edges(from), [&](const Truth::Edge& edge) {
       const LinkSpec& link = truth.link(edge.link);
       return edge.to == to && link.up && link.loss[link.ends[0] == from ? 0 : 1] < 1;
@@ -75,7 +76,7 @@ void TableWatch::expand_anchors(std::span<const Kernel* const> kernels) {
         std::find_if(first, anchors_.end(), [&](const auto& entry) { return entry.first != router; });
     const ModelForwarding* forwarding = kernels[router]->in_charge();
     for (const Ipv4 address : forwarding != nullptr ? forwarding->watched() : std::span<const Ipv4>()) {
-      const auto anchor = forwarding->anchor_of(address);
+      const auto anchor = forwarding->run_of(address);
       if (anchor && std::binary_search(first, last, std::pair(router, *anchor))) suspect(router, address);
     }
     first = last;
@@ -95,7 +96,7 @@ void TableWatch::check(Time now, std::span<const Kernel* const> kernels, const T
     std::optional<size_t>& place = entry->second;
     if (place) loops_[*place].last = now - Time{};
     const auto path = loop_through(router, address, kernels);
-    if (path.empty() || !passable(path, address, kernels, truth)) {
+    if (path.empty() || !passable(path, truth)) {
       place.reset();
     } else if (!place) {
       place = loops_.size();

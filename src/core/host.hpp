@@ -45,6 +45,13 @@ struct Detour {
   std::array<LinkNumber, kMaxHops> hops{};  // each by the router that takes it, and then zeros
 };
 
+// What packets for an address are stamped with.
+struct HostRoute {
+  Anchor anchor = kSelf;
+  uint32_t box = 0;      // the lasting part of that router's id
+  uint16_t version = 0;  // see roaming::HostRoutes
+};
+
 // The forwarding tables. Changes must take effect in the order given, and before any packet that is
 // sent after them leaves: loop freedom rests on that.
 //
@@ -56,8 +63,10 @@ class Forwarding {
 
   // Each of these three replaces the address's last host route, and covers its /64 too.
   virtual void deliver_host(Ipv4 address, Mac phone) = 0;  // also lets that phone send from the address
-  virtual void anchor_host(Ipv4 address, Anchor anchor) = 0;
+  virtual void anchor_host(Ipv4 address, const HostRoute& route) = 0;
   virtual void drop_host(Ipv4 address) = 0;
+  // Of an address that is delivered.
+  virtual void set_version(Ipv4 /*address*/, uint16_t /*version*/) {}
   // A hint that one of them is about to be called.
   virtual void prefetch_host(Ipv4 /*address*/) const {}
 
@@ -68,8 +77,10 @@ class Forwarding {
   virtual void set_detour(uint8_t /*slot*/, const Detour& /*detour*/) {}
   virtual void number_link(LinkNumber /*number*/, const std::optional<NextHop>& /*to*/) {}
 
-  // Packets for the outbound addresses of the router with that id follow the anchor, or are dropped.
+  // Packets for the router with that id, or for its phones, follow the anchor, or are dropped.
   virtual void anchor_router(uint32_t /*hardware*/, std::optional<Anchor> /*anchor*/) {}
+  // Those for the phones of a lost anchor go by way of the router with that id.
+  virtual void set_heir(Anchor /*anchor*/, std::optional<uint32_t> /*hardware*/) {}
 
   // Babel's prefix routes. No next hop means unreachable, with no fallback to a covering route.
   virtual void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) = 0;
@@ -100,6 +111,12 @@ class Forwarding {
   // Phones' packets to that neighbour wait, or are dropped, if they come faster than this, which is not 0.
   virtual void pace(const NextHop& to, uint32_t ns_per_byte) = 0;
   virtual Traffic traffic(const NextHop& to) = 0;
+
+  // The kernel answers a neighbour's packets if it has sent it nothing for `gap`, and expects as much of the
+  // neighbour's. See bpf::Watch.
+  virtual void keep_alive(const NextHop& /*to*/, Duration /*gap*/) {}
+  // When any frame last came from it. Nothing unless its kernel is known to answer.
+  virtual std::optional<Time> heard(const NextHop& /*from*/) { return std::nullopt; }
 };
 
 // Waking for every neighbour's every multicast would be most of a router's work. So the shell that receives

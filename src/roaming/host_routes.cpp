@@ -10,7 +10,9 @@ namespace {
 constexpr Duration kTimeToAnswer = 2s;
 // As long as a trail, and so over before its anchor can be forgotten.
 constexpr Duration kInheritedFor = 5min;
-constexpr Duration kClockError = 1s;
+// Of the 2^16 ticks that a stamp's version counts, those in the tables span less than half.
+constexpr table::Ticks kOldestVersion{1 << 14};
+constexpr Duration kAgeEvery = 30min;
 constexpr Duration kClaimsSpread = 3s;
 constexpr Duration kLongestMerge = 30s;
 
@@ -18,7 +20,9 @@ constexpr Duration kLongestMerge = 30s;
 
 HostRoutes::HostRoutes(Context& context, table::Table& table, table::Flood& flood, mesh::Mesh& mesh,
                        babel::Speaker& speaker)
-    : context_(context), table_(table), flood_(flood), mesh_(mesh), speaker_(speaker) {}
+    : context_(context), table_(table), flood_(flood), mesh_(mesh), speaker_(speaker) {
+  age_versions();
+}
 
 std::vector<Prefix> HostRoutes::prefixes(Ipv4 address) const {
   if (anchored()) return {};
@@ -84,91 +88,43 @@ void HostRoutes::stop_delivering(Ipv4 address) {
 
 void HostRoutes::on_moved(Ipv4 address, Location after) {
   if (!anchored()) return;
-  if (const auto old = off_trail_.extract(address)) off_trail_by_anchor_.erase({old.mapped(), address});
-  provisional_.erase(address);
-  if (!after.known()) return context_.host.forwarding().drop_host(address);
-  const auto inherited = inherited_.find(after.anchor);
-  const bool stayed = inherited != inherited_.end() &&
-                      std::ranges::binary_search(inherited->second, address) && predates_start(after);
-  // With no next hop, it came from any neighbour, so the one that a trail leads to may lack it.
-  if (!stayed && !flood_.next_hop(after.anchor) && mesh_.has_trail(after.anchor)) {
-    await_next_hop(address, after.anchor);
-    return context_.host.forwarding().drop_host(address);
-  }
+  if (!provisional_.empty()) provisional_.erase(address);
+  if (table_.clock().era() != era_) age_versions();
   follow(address, after);
 }
 
-void HostRoutes::await_next_hop(Ipv4 address, Anchor anchor) {
-  off_trail_.emplace(address, anchor);
-  off_trail_by_anchor_.emplace(anchor, address);
+void HostRoutes::follow(Ipv4 address, Location location) {
+  Forwarding& forwarding = context_.host.forwarding();
+  if (!location.known()) return forwarding.drop_host(address);
+  // No version but an old one may be 0.
+  const bool old = table_.clock().since(location.version) > kOldestVersion;
+  const uint16_t version = old ? 0 : std::max<uint16_t>(location.version, 1);
+  if (location.anchor == kSelf) return forwarding.set_version(address, version);
+  if (location.retired) return forwarding.drop_host(address);
+  forwarding.anchor_host(address, {location.anchor, mesh_.id_of(location.anchor).hardware(), version});
 }
 
-void HostRoutes::follow(Ipv4 address, Location location) {
-  if (location.anchor == kSelf) return;
-  if (location.retired) return context_.host.forwarding().drop_host(address);
-  context_.host.forwarding().anchor_host(address, location.anchor);
+// A clock that joins another era may have jumped.
+void HostRoutes::age_versions() {
+  era_ = table_.clock().era();
+  context_.after(aging_, kAgeEvery, [this] { age_versions(); });
+  if (!anchored() || table_.clock().now() <= kOldestVersion.count()) return;
+  const Pool& pool = context_.settings.pool;
+  for (uint32_t index = 0; index < pool.size(); ++index) {
+    const Location location = table_.location(pool.at(index));
+    if (location.known() && table_.clock().since(location.version) > kOldestVersion)
+      on_retirement_changed(pool.at(index));
+  }
 }
 
 void HostRoutes::on_retirement_changed(Ipv4 address) {
-  const Location location = table_.location(address);
-  if (anchored() && !provisional_.contains(address) && !dropped(address)) follow(address, location);
+  if (anchored() && !provisional_.contains(address)) follow(address, table_.location(address));
 }
 
 void HostRoutes::on_claim_merged(const table::Claim& record) {
   const auto found = provisional_.find(record.address);
   if (found != provisional_.end() && table_.standing(found->second, record.address).barred())
     on_moved(record.address, table_.location(record.address));
-}
-
-bool HostRoutes::up_to_date(mesh::NeighbourId neighbour, Anchor anchor) const {
-  return flood_.vouched(neighbour, anchor) >= table_.mark({anchor, table::kLocations});
-}
-
-// Nothing while packets go to a neighbour that cannot be asked.
-std::optional<table::Mark> HostRoutes::vouched(Anchor anchor) const {
-  if (const auto hop = mesh_.last_hop(anchor)) return flood_.vouched(*hop, anchor);
-  return mesh_.has_trail(anchor) ? std::nullopt : std::optional<table::Mark>(UINT32_MAX);
-}
-
-// A lost route leaves a trail to the same neighbour, so what was held for that one stays held, and is still
-// rechecked.
-void HostRoutes::on_next_hop_changed(Anchor anchor) {
-  if (!anchored() || anchor == kSelf || !mesh_.next_hop(anchor)) return;
-  if (!mesh_.resumes_trail(anchor)) disinherit(anchor);
-  std::vector<Move> unsafe = table_.moves_after(anchor, vouched(anchor).value());
-  // Packets went there already, so only what was being dropped needs the neighbour's word.
-  if (mesh_.resumes_trail(anchor))
-    std::erase_if(unsafe, [&](const Move& move) { return !dropped(move.address); });
-  flood_.recheck(anchor, unsafe.empty() ? 0 : unsafe.back().seq);
-  if (!unsafe.empty()) context_.count("host_routes_held", unsafe.size());
-  for (const Move& move : unsafe) context_.host.forwarding().drop_host(move.address);
-  add_kept_off_trail(anchor, unsafe);
-  if (unsafe.empty()) return;
-  std::vector<Move>& held = held_[anchor];
-  held.insert(held.end(), unsafe.begin(), unsafe.end());
-  // Latest first, so that poll() releases them from the back.
-  std::ranges::sort(held, std::greater{}, &Move::seq);
-  held.erase(std::unique(held.begin(), held.end()), held.end());
-}
-
-// For want of a next hop that is known to have its location.
-bool HostRoutes::dropped(Ipv4 address) const {
-  const Location location = table_.location(address);
-  const auto held = held_.find(location.anchor);
-  const auto in_force = [&](const Move& move) { return move.address == address && move.is(location); };
-  return off_trail_.contains(address) || (held != held_.end() && std::ranges::any_of(held->second, in_force));
-}
-
-// Adds the anchor's other dropped addresses to `moves`. The new next hop vouches for them, but may be
-// replaced before poll() has released them, so they keep their numbers.
-void HostRoutes::add_kept_off_trail(Anchor anchor, std::vector<Move>& moves) {
-  const auto first = off_trail_by_anchor_.lower_bound({anchor, Ipv4{}});
-  const auto last = off_trail_by_anchor_.upper_bound({anchor, Ipv4{UINT32_MAX}});
-  if (first == last) return;
-  std::ranges::copy_if(table_.moves_after(anchor, 0), std::back_inserter(moves),
-                       [&](const Move& move) { return off_trail_.contains(move.address); });
-  for (auto each = first; each != last; each = off_trail_by_anchor_.erase(each))
-    off_trail_.erase(each->second);
 }
 
 void HostRoutes::on_restarted(std::map<Ipv4, Mac> delivered) {
@@ -187,93 +143,35 @@ void HostRoutes::on_restarted(std::map<Ipv4, Mac> delivered) {
   });
 }
 
-// Otherwise the phone may have been elsewhere meanwhile, and a router on the trail may know only of that.
-bool HostRoutes::predates_start(Location location) const {
-  const Duration age = std::max<Duration>(table_.age(location), table_.clock().since(location.version));
-  return age + kClockError >= context_.now - context_.started;
-}
-
 void HostRoutes::inherit(const Preserved& last, const std::vector<Anchor>& trails) {
   if (!anchored() || trails.empty()) return;
-  std::vector<Anchor> renamed;
-  for (const Preserved::Source& source : last.routers) {
-    const Anchor anchor = mesh_.find(source.id).value_or(kSelf);
-    renamed.push_back(std::ranges::binary_search(trails, anchor) ? anchor : kSelf);
-  }
-  const Preserved::Hosts& hosts = last.hosts;
-  const auto trail_of = [&](Ipv4 address) {
-    const uint32_t index = address.value - hosts.first.value;
-    return index < hosts.anchors.size() && hosts.anchors[index] < renamed.size()
-               ? renamed[hosts.anchors[index]]
-               : kSelf;
-  };
-  for (const Anchor anchor : trails) {
-    for (const Move& move : table_.moves_after(anchor, 0)) {
-      const Location location = table_.location(move.address);
-      const bool stayed = trail_of(move.address) == anchor && predates_start(location);
-      stayed ? follow(move.address, location) : on_moved(move.address, location);
-    }
-  }
-  for (uint32_t index = 0; index < hosts.anchors.size(); ++index) {
-    const Ipv4 address{hosts.first.value + index};
-    const Anchor anchor = trail_of(address);
-    if (anchor == kSelf || !context_.settings.pool.leasable(address)) continue;
-    if (const Location location = table_.location(address); !location.known()) {
-      inherited_[anchor].push_back(address);
-    } else if (!mesh_.next_hop(location.anchor) && !mesh_.has_trail(location.anchor) &&
-               mesh_.id_of(location.anchor).continues(mesh_.id_of(anchor))) {
-      await_next_hop(address, location.anchor);
-    } else {
+  std::vector<Ipv4> inherited;
+  for (uint32_t index = 0; index < last.hosts.anchors.size(); ++index) {
+    const Ipv4 address{last.hosts.first.value + index};
+    const Anchor theirs = last.hosts.anchors[index];
+    if (theirs == kSelf || theirs >= last.routers.size() || !context_.settings.pool.leasable(address) ||
+        table_.location(address).known())
       continue;
-    }
-    context_.host.forwarding().anchor_host(address, anchor);
+    const RouterId router = last.routers[theirs].id;
+    const auto anchor = mesh_.find(router);
+    if (!anchor || !std::ranges::binary_search(trails, *anchor)) continue;
+    context_.host.forwarding().anchor_host(address, {*anchor, router.hardware()});
+    inherited.push_back(address);
   }
-  inherited_end_.set(context_.timers, std::max(context_.now, context_.started + kInheritedFor), [this] {
-    while (!inherited_.empty()) disinherit(inherited_.begin()->first);
+  const Time end = std::max(context_.now, context_.started + kInheritedFor);
+  inherited_end_.set(context_.timers, end, [this, inherited = std::move(inherited)] {
+    for (const Ipv4 address : inherited) on_retirement_changed(address);
   });
 }
 
-void HostRoutes::disinherit(Anchor anchor) {
-  const auto entry = inherited_.extract(anchor);
-  if (!entry) return;
-  for (const Ipv4 address : entry.mapped()) {
-    if (!table_.location(address).known()) context_.host.forwarding().drop_host(address);
-  }
-}
-
-void HostRoutes::release(const Move& move) {
-  if (const Location location = table_.location(move.address); move.is(location))
-    follow(move.address, location);
-}
-
 // The rival's router retracts its route once it has the firm claim, so that is given time to get there.
-void HostRoutes::end_merges() {
+void HostRoutes::poll() {
   for (auto& [neighbour, merge] : merges_) {
     if (context_.now < merge.behind + 1s || context_.now >= merge.began + kLongestMerge) continue;
     if (flood_.claims_apart(neighbour) > table::kSliceRecords) merge.behind = context_.now;
   }
   std::erase_if(merges_,
                 [&](const auto& entry) { return context_.now >= entry.second.behind + kClaimsSpread; });
-}
-
-void HostRoutes::poll() {
-  end_merges();
-  for (auto entry = held_.begin(); entry != held_.end();) {
-    auto& [anchor, held] = *entry;
-    for (const auto mark = vouched(anchor); mark && !held.empty() && held.back().seq <= *mark;
-         held.pop_back()) {
-      release(held.back());
-    }
-    if (const std::vector<table::Mark> shown = flood_.take_shown(anchor); !shown.empty()) {
-      std::erase_if(held, [&](const Move& move) {
-        const bool safe = std::ranges::binary_search(shown, move.seq);
-        if (safe) release(move);
-        return safe;
-      });
-    }
-    if (held.empty()) flood_.recheck(anchor, 0);
-    entry = held.empty() ? held_.erase(entry) : std::next(entry);
-  }
 }
 
 }  // namespace tidemesh::roaming

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "table/flood.hpp"
 
@@ -12,9 +11,8 @@ using table::Move;
 
 // Keeps the forwarding tables in step with the locations. Nothing else sends an address to another router.
 //
-// In anchored mode an address is forwarded only to a next hop that has its version or a newer one. The
-// flood sees to that while next hops stay put; when one changes, what it does not vouch for is dropped
-// until it does, or shows that it has it.
+// In anchored mode a host route is what packets are stamped with: a location's router, and the last 16 bits
+// of its version. So it is safe whatever the neighbours know.
 class HostRoutes {
  public:
   HostRoutes(Context& context, table::Table& table, table::Flood& flood, mesh::Mesh& mesh,
@@ -39,13 +37,13 @@ class HostRoutes {
   void on_moved(Ipv4 address, Location after);
   void on_retirement_changed(Ipv4 address);
 
-  bool up_to_date(mesh::NeighbourId neighbour, Anchor anchor) const;
-  void on_next_hop_changed(Anchor anchor);
+  static bool up_to_date(mesh::NeighbourId /*neighbour*/, Anchor /*anchor*/) { return true; }
+  void on_next_hop_changed(Anchor /*anchor*/) {}
   // Ends a graceful restart. Of the phones that the last daemon served, those that the table does not place
   // elsewhere are delivered for long enough to answer a probe.
   void on_restarted(std::map<Ipv4, Mac> delivered);
-  // Only the addresses that the last daemon sent to those anchors may follow their trails. They need no
-  // location, since the neighbour that has it may be away.
+  // The addresses that the last daemon sent to those anchors follow their trails even with no location, since
+  // the neighbour that has it may be away.
   void inherit(const Preserved& last, const std::vector<Anchor>& trails);
   void poll();
 
@@ -55,16 +53,9 @@ class HostRoutes {
     Time behind;  // when many claims were last seen to have that link still to cross
   };
 
-  void end_merges();
   bool anchored() const { return context_.settings.routes == RouteMode::anchored; }
-  void await_next_hop(Ipv4 address, Anchor anchor);
-  void disinherit(Anchor anchor);
-  void add_kept_off_trail(Anchor anchor, std::vector<Move>& moves);
-  bool predates_start(Location location) const;
   void follow(Ipv4 address, Location location);
-  bool dropped(Ipv4 address) const;
-  void release(const Move& move);
-  std::optional<table::Mark> vouched(Anchor anchor) const;
+  void age_versions();
   std::vector<Prefix> prefixes(Ipv4 address) const;
 
   Context& context_;
@@ -72,15 +63,12 @@ class HostRoutes {
   table::Flood& flood_;
   mesh::Mesh& mesh_;
   babel::Speaker& speaker_;
-  std::map<Anchor, std::vector<Move>> held_;  // each address at most once for each version
-  std::map<Ipv4, Mac> provisional_;           // delivered only because the last daemon did
+  std::map<Ipv4, Mac> provisional_;  // delivered only because the last daemon did
   Timer provisional_end_;
-  std::map<Anchor, std::vector<Ipv4>> inherited_;  // forwarded with no location, unless one has come since
   Timer inherited_end_;
+  Timer aging_;
+  table::Era era_ = 0;
   std::map<mesh::NeighbourId, Merge> merges_;  // with plain routes
-  // Dropped until their anchors have a next hop again.
-  std::map<Ipv4, Anchor> off_trail_;
-  std::set<std::pair<Anchor, Ipv4>> off_trail_by_anchor_;
 };
 
 }  // namespace tidemesh::roaming

@@ -62,8 +62,8 @@ void measure() {
     kernel.forwarding.route_anchor(1 + i % kAnchors, NextHop{0, neighbour});
   };
   const auto move_host = [&](uint32_t i) {
-    kernel.forwarding.anchor_host(pool.at(2 + mix(i % kHosts) % (pool.size() - 3)),
-                                  1 + random.below(kAnchors));
+    const auto anchor = static_cast<Anchor>(1 + random.below(kAnchors));
+    kernel.forwarding.anchor_host(pool.at(2 + mix(i % kHosts) % (pool.size() - 3)), {anchor, anchor, 1});
   };
   micros_each(kAnchors, move_anchor);
   const double fill = micros_each(kHosts, move_host) * kHosts / 1000;

@@ -144,8 +144,8 @@ void Subject::save(Bytes bytes, bool replace) {
 }
 
 void Subject::deliver_host(Ipv4 address, Mac /*phone*/) { assert(pool_.leasable(address)); }
-void Subject::anchor_host(Ipv4 address, Anchor anchor) {
-  assert(pool_.leasable(address) && anchor < kMaxAnchors);
+void Subject::anchor_host(Ipv4 address, const HostRoute& route) {
+  assert(pool_.leasable(address) && route.anchor < kMaxAnchors);
 }
 void Subject::drop_host(Ipv4 address) { assert(pool_.leasable(address)); }
 void Subject::route_anchor(Anchor anchor, const std::optional<NextHop>& /*via*/) {

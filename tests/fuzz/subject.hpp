@@ -40,7 +40,7 @@ class Subject : private IdleHost {
   void send_access(Bytes frame) override;
   void save(Bytes bytes, bool replace) override;
   void deliver_host(Ipv4 address, Mac phone) override;
-  void anchor_host(Ipv4 address, Anchor anchor) override;
+  void anchor_host(Ipv4 address, const HostRoute& route) override;
   void drop_host(Ipv4 address) override;
   void route_anchor(Anchor anchor, const std::optional<NextHop>& via) override;
   void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) override;

@@ -18,7 +18,7 @@ class IdleHost : public Host, public Forwarding, public IdleExits {
   void report(const Event&) override {}
 
   void deliver_host(Ipv4, Mac) override {}
-  void anchor_host(Ipv4, Anchor) override {}
+  void anchor_host(Ipv4, const HostRoute&) override {}
   void drop_host(Ipv4) override {}
   void route_anchor(Anchor, const std::optional<NextHop>&) override {}
   void route_prefix(const Prefix&, const std::optional<NextHop>&) override {}

@@ -79,7 +79,7 @@ class RecordingHost : public Host, public Forwarding {
   }
 
   void deliver_host(Ipv4, Mac) override {}
-  void anchor_host(Ipv4 address, Anchor anchor) override { hosts[address] = anchor; }
+  void anchor_host(Ipv4 address, const HostRoute& route) override { hosts[address] = route.anchor; }
   void drop_host(Ipv4 address) override { hosts.erase(address); }
   void route_anchor(Anchor anchor, const std::optional<NextHop>& via) override { anchors[anchor] = via; }
   void detour_anchor(Anchor anchor, uint8_t slot) override { slots[anchor] = slot; }

@@ -77,8 +77,9 @@ def test_a_narrow_tunnel_carries_phones_and_tells_them_its_size(net: Network, mo
     third = net.router("third", **mode)
     with tunnel(second, third, mtu=1400):
         street = populate(net, [first, second, third])
+        room = "1400" if mode["routes"] == "plain" else "1392"  # beside a stamp
         for address in [street.far.address, street.far.address6()]:
-            assert "1400" in street.near.attempt(f"ping -n -c1 -W5 -M do -s 1420 {address}").stdout
+            assert room in street.near.attempt(f"ping -n -c1 -W5 -M do -s 1420 {address}").stdout
 
 
 def test_a_forged_packet_does_not_divert_a_neighbours_traffic(net: Network) -> None:

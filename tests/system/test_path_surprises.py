@@ -164,7 +164,7 @@ def test_a_phone_that_draws_many_errors_does_not_keep_another_from_learning_the_
         wait_for("errors to be withheld", lambda: first.number("kernel_no_error_sent") > 10_000)
         for _ in range(10):
             ip(phone, "route flush cache")
-            assert "mtu = 1400" in phone.attempt(f"ping -n -c1 -W2 -M do -s 1420 {far.address}").stdout
+            assert "mtu = 1392" in phone.attempt(f"ping -n -c1 -W2 -M do -s 1420 {far.address}").stdout
 
 
 @pytest.mark.radio

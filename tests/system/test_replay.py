@@ -47,7 +47,8 @@ def test_tcp_repeats_nothing_that_it_sent_while_the_phone_was_off_the_air(
     sender.sysctl("net.ipv4.tcp_early_retrans", 0)
     # And on a busy machine the usual timeout of 200 ms could pass while the phone is being moved.
     way = walker.address if family == socket.AF_INET else f"{walker.address6()} via fe80::1"
-    sender.run(f"ip route add {way} dev wlan0 rto_min 5s")
+    # The rig's DHCP client ignores the MTU that it is told, and to discover it would cost repeats too.
+    sender.run(f"ip route add {way} dev wlan0 rto_min 5s mtu 1468")
     with sender.socket(family) as listener:
         listener.bind((address, 0))
         listener.listen()

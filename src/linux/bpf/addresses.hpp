@@ -27,11 +27,15 @@ INLINE __u32 index_of(const Packet& packet, const Address& address) {
   return index < tables.size ? index : kOutside;
 }
 
-INLINE __u16 host_entry(__u32 index) {
-  const __u32 key = index / 4;
+INLINE HostEntry host_at(__u32 index) {
+  const __u32 key = index / 2;
   const volatile HostGroup* group = lookup<HostGroup>(&hosts, &key);
-  return group != nullptr ? group->entries[index % 4] : 0;
+  return __builtin_bit_cast(HostEntry, __u32{group != nullptr ? group->entries[index % 2] : 0});
 }
+
+INLINE __u16 host_entry(__u32 index) { return host_at(index).place; }
+
+INLINE __u32 own_box() { return tables.outbound % kExit; }
 
 INLINE __u32 router_of(const Address& outbound) { return swapped(outbound.words[3]) & 0xffffff; }
 

@@ -71,11 +71,10 @@ INLINE int send_round(__sk_buff* frame, bool v6, DetourOption& option, __u32 fra
   return helper<BPF_FUNC_redirect>(hop.interface, __u64{0});
 }
 
-// The slot of the detour for a packet with that Wrapping, or else for that anchor's. Nearly always 0.
-VERIFIED_ONCE int detour_of(__u32 anchor, __u32 wrapping) {
-  if (helper<BPF_FUNC_ktime_get_coarse_ns, __u64>() >= tables.detours_until) return 0;
-  if (Wrapping{wrapping}.has(kExit)) anchor = anchor_of(Wrapping{wrapping}.router());
-  return tables.anchor_detours[anchor % kAnchors];
+// The slot of that anchor's detour. Nearly always 0, and then the clock need not be read.
+VERIFIED_ONCE int detour_of(__u32 anchor) {
+  const __u8 slot = tables.anchor_detours[anchor % kAnchors];
+  return slot != 0 && helper<BPF_FUNC_ktime_get_coarse_ns, __u64>() < tables.detours_until ? slot : 0;
 }
 
 // Passes a packet that has no room for it, which may yet cross the link itself.

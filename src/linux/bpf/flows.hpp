@@ -74,6 +74,8 @@ struct Stops {
   static constexpr __u32 kIfUnknown = 2 * kExit;
   // In place of the remaining exits: each stop names the next, which is its Steering::next_border.
   static constexpr __u32 kOnward = 4 * kExit;
+  // Beside the second of two exits: no datagram flow can be there yet.
+  static constexpr __u32 kForConnections = 8 * kExit;
 
   __attribute__((always_inline)) bool has(__u32 exit) const {
     __u64 count = 0;

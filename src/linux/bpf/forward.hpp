@@ -47,6 +47,14 @@ INLINE bool needs_hubs_route(__sk_buff* frame, const Packet& packet) {
   return tables.has_gretap != 0 && !packet.v6 && frame->len > IPV6_MIN_MTU;
 }
 
+// Such a tunnel's error would count the stamp, and go out past the programs. So a long packet that enters the
+// district by one gets its first stamp at the far end.
+INLINE bool enters_by_tunnel(__sk_buff* frame, const Packet& packet, Step step) {
+  return frame->len > IPV6_MIN_MTU && !packet.wrapped && !came_from_district(frame) &&
+         (packet.wrapping.word & (kExit | Wrapping::kForPhone | Wrapping::kFollowsQuote)) == 0 &&
+         (tables.has_gretap != 0 || is_in_tunnel(tables.hops[step.place % kHops]));
+}
+
 struct Outcome {
   int verdict;  // if there is no snag
   Snag snag;
@@ -125,61 +133,82 @@ enum class Entrance { access, mesh, hub };
 template <Entrance kEntrance>
 INLINE Outcome forward(__sk_buff* frame, Packet& packet, __u8 ttl) {
   if (ttl == 0) return {.snag = Snag::out_of_hops};
-  Hop hop{};
-  __u32 anchor = 0;
-  Match match = Match::none;
-  if (!packet.wrapped) {
-    if (kEntrance == Entrance::mesh && has_folded_name(packet)) return {.snag = Snag::needs_hub};
-    match = find_hop(packet, hop, anchor);
-    if (kEntrance != Entrance::mesh && match != Match::longer) {
-      const Snag snag = steer<kEntrance == Entrance::hub>(frame, packet, hop);
+  if (kEntrance == Entrance::mesh &&
+      (is_folded(packet) || packet.wrapping.is_inward(Wrapping::kFollowsQuote)))
+    return {.snag = Snag::needs_hub};
+  Step step{};
+  bool changed = false;  // its wrapping
+  if (!packet.wrapping.has(kExit)) {
+    const Stamp stamp = stamp_for(packet);
+    if (stamp.wrapping.word == Stamp::kDropped) return {drop(no_route)};
+    changed = is_below(0, (stamp.wrapping.word ^ packet.wrapping.word) | (stamp.tag ^ packet.tag));
+    packet.wrapping = stamp.wrapping;
+    packet.tag = stamp.tag;
+    step.anchor = stamp.anchor;
+  }
+  if (!packet.wrapping.names_router()) {
+    step = find_step(packet);
+    if (step.is_local() && packet.wrapping.word != 0) {
+      if (!holder_is_named(index_of(packet, packet.destination), packet.tag)) return {drop(from_outside)};
+      packet.wrapping = {};
+    } else if (kEntrance != Entrance::mesh && !step.is_specific()) {
+      const Snag snag = steer<kEntrance == Entrance::hub>(frame, packet, step);
       if (snag != Snag::none) return {.snag = snag};
-      packet.hide_from_verifier(frame);
     }
-  } else if (!packet.wrapping.has(kExit)) {
-    if (kEntrance != Entrance::hub) return {.snag = Snag::needs_hub};
-    match = find_hop(packet, hop, anchor);
   }
-  if (kEntrance == Entrance::hub) {
-    match = hidden(frame, match);
-    anchor = hidden(frame, anchor);
-    hop.interface = hidden(frame, hop.interface);
-  }
+  packet.hide_from_verifier(frame);
+  step = __builtin_bit_cast(Step, hidden(frame, __builtin_bit_cast(__u32, step)));
   bool wraps = packet.wrapping.word != 0;
-  if (wraps ? leaves_here(packet) : match == Match::none) return leave_here(frame, packet);
-  if (kEntrance != Entrance::mesh && match != Match::longer && is_to_be_refused(frame, packet))
+  if (wraps ? leaves_here(packet) : step.place == Step::kNoRoute) return leave_here(frame, packet);
+  if (kEntrance != Entrance::mesh && !step.is_specific() && is_to_be_refused(frame, packet))
     return {.snag = Snag::no_route};
-  if (packet.wrapping.has(kExit)) hop = hop_to_router(packet.wrapping.router());
-  if (hop.interface == 0) return {drop(no_route)};
+  if (packet.wrapping.names_router())
+    step = step_toward(step.anchor != 0 ? step.anchor : anchor_of(packet.wrapping.router()));
+  const __u32 interface = interface_at(step.place);
+  if (interface == 0) return {drop(no_route)};
   if (kEntrance != Entrance::hub && needs_hubs_route(frame, packet)) return {.snag = Snag::needs_hub};
+  if (kEntrance == Entrance::hub) {
+    const __u32 keeps = hidden(frame, !enters_by_tunnel(frame, packet, step));
+    packet.wrapping.word *= keeps;
+    wraps &= keeps;
+    changed &= keeps;
+  }
   const __u32 added = wraps * kWrappingBytes + packet.has_tour * sizeof(Tour);
   const __u32 length = bare_length(frame, packet) + added;
   // A packet's fragments must all reach one border, so a short one goes bare wherever a full one would.
   const __u32 full = IPV6_MIN_MTU + added;
   const __u32 room = packet.v6 && packet.fragment != 0 && length < full ? full : length;
   if (room > IPV6_MIN_MTU) {
-    const __u32 mtu = mtu_of(frame, hop.interface);
+    const __u32 mtu = mtu_of(frame, interface);
     if (mtu == 0) return {drop(no_route)};
     if (room > mtu) {
       // IPv6 lets no link refuse so short a packet. It has no NAT, so the default routes will do.
-      const __u32 longest = packet.wrapping.names_phone() ? mtu : IPV6_MIN_MTU;
+      const __u32 longest = packet.wrapping.has(kExit) ? IPV6_MIN_MTU : mtu;
       const bool goes_bare = kEntrance == Entrance::hub && packet.v6 && length - added <= longest;
-      if (!goes_bare || !unwrap(frame, packet)) return {0, Snag::too_long, mtu - added};
-      if (packet.wrapping.names_phone() && !fold_name(frame, packet)) return {drop(not_routable)};
+      if (!goes_bare) return {0, Snag::too_long, mtu - added};
       wraps = false;
     }
   }
-  if (kEntrance != Entrance::mesh && wraps && !wrap(frame, packet)) return {drop(not_routable)};
   packet.hide_from_verifier(frame);
-  if (ttl != packet.ttl) packet.set_ttl(frame, ETH_HLEN, ttl);
-  if (const __u32 slot = detour_of(anchor, packet.wrapping.word)) {
+  if (hidden(frame, changed | (wraps ^ packet.wrapped))) {
+    if (!set_wrapping(frame, packet, hidden(frame, wraps * kWrappingBytes), {}, ttl))
+      return {drop(not_routable)};
+  } else if (ttl != packet.ttl) {
+    packet.set_ttl(frame, ETH_HLEN, ttl);
+  }
+  packet.hide_from_verifier(frame);
+  if (kEntrance == Entrance::hub && needs_folding(packet) && !fold(frame, packet))
+    return {drop(not_routable)};
+  if (const __u32 slot = detour_of(step.anchor)) {
     if (const int verdict = begin_detour(frame, slot, length); verdict != kPass) return {verdict};
   }
-  if (!store(frame, 0, hop.macs)) return {drop(not_routable)};
-  if (hop.interface == tables.access) prepare_for_phone(frame, packet);
-  if (length > IPV6_MIN_MTU && !packet.v6 && is_in_tunnel(hop))
-    return {send_with_route(frame, hop.interface)};
-  return {helper<BPF_FUNC_redirect, int>(hop.interface, __u64{0})};
+  if (!address_frame(frame, step)) return {drop(not_routable)};
+  if (step.is_local()) {
+    prepare_for_phone(frame, packet);
+  } else if (length > IPV6_MIN_MTU && !packet.v6 && is_in_tunnel(tables.hops[step.place % kHops])) {
+    return {send_with_route(frame, interface)};
+  }
+  return {helper<BPF_FUNC_redirect, int>(interface, __u64{0})};
 }
 
 // A tunnel would carry a short frame's padding as if it were a part of the packet. A merged packet of over

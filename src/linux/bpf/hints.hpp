@@ -93,13 +93,14 @@ VERIFIED_ONCE bool heed_receipt(__u32 owner, __u64 fingerprint, __u32 wrapping, 
     ++tables.steering.refusals;
   } else {
     hint->confirmed = false;
+    hint->exit = 0;
   }
   return true;
 }
 
 // No phone can send from the gateway's address.
 INLINE bool is_receipt_for_guest(const Packet& packet) {
-  return packet.protocol == Receipt::kProtocol && !packet.wrapped && !packet.detoured() &&
+  return packet.protocol == Receipt::kProtocol && !packet.wrapping.has(kExit) && !packet.detoured() &&
          index_of(packet, packet.source) == kGateway && is_hosted(owner_of(packet, packet.destination));
 }
 

@@ -7,7 +7,7 @@
 // sure who has the address names each answer's phone, and the router that delivers it compares.
 namespace tidemesh::bpf {
 
-// In a Wrapping that names a phone: the rest is a sender_tag(), and not a table::PhoneTag.
+// In a phone's name: the rest is a sender_tag(), and not a table::PhoneTag.
 constexpr __u32 kAsSender = 1 << 15;
 
 INLINE bool border_is_attended() { return current_second() <= tables.holders_reviewed + 1; }
@@ -40,12 +40,11 @@ VERIFIED_ONCE __u32 name_owner(__u32 owner, __u64 fingerprint, __u32 bits, __u32
   const Binding* binding = any_binding(owner, fingerprint);
   const __u32 sender = binding != nullptr ? sender_to(*binding, fingerprint, bits) : 0;
   const __u32 name = sender != 0 && sender != holding->sender() ? kAsSender | sender : holding->tag();
-  const __u32 word = name != 0 ? Wrapping::kForPhone | name : 0;
-  if (fragment != 0) first = {~owner, fragment, {word}};
-  return word;
+  if (fragment != 0) first = {~owner, fragment, {name}};
+  return name;
 }
 
-// For a packet from outside. Gives a Wrapping's word, or 0 if it needs none.
+// For a packet from outside. Gives 0 if it needs no name.
 INLINE __u32 name_phone(__sk_buff* frame, const Packet& packet) {
   const __u32 owner = owner_of(packet, packet.destination);
   if (!may_have_another_holder(owner)) return 0;
@@ -61,34 +60,25 @@ INLINE __u32 name_phone(__sk_buff* frame, const Packet& packet) {
                     packet.fragment);
 }
 
-// Gives the word with which such a packet goes on: the same, or 0 once it has found its phone here, or
-// kWrongHolder. The border then takes that phone for another, so its packets are wrapped from now on, which
-// names it.
-constexpr __u32 kWrongHolder = 1;
-VERIFIED_ONCE __u32 compare_holder(__u32 index, __u32 word) {
-  const __u64 mac = mac_of_holder(index);
-  if (mac == 0) return word;
-  const __u64 number = swapped(mac) >> 16;
+// Whether the phone that is delivered here has that name. If not, the border takes it for another, so its
+// packets are wrapped from now on, which names it.
+VERIFIED_ONCE bool holder_is_named(__u32 index, __u32 name) {
+  const __u64 number = swapped(mac_of_holder(index)) >> 16;
   const __u32 tag = 1 + number % ((1 << 15) - 1);  // as table::tag_of
-  if (word == (Wrapping::kForPhone | ((word & kAsSender) != 0 ? kAsSender | sender_tag(number) : tag)))
-    return 0;
+  if (name == ((name & kAsSender) != 0 ? kAsSender | sender_tag(number) : tag)) return true;
   const __u32 owner = tables.pool + index;
   if (Plan* plan = lookup<Plan>(&plans, &owner)) plan->of[0].alone = plan->of[1].alone = 0;
-  return kWrongHolder;
+  return false;
 }
 
-INLINE bool may_be_for_holder(Packet& packet) {
-  if (!packet.wrapping.names_phone()) return true;
-  packet.wrapping = {compare_holder(index_of(packet, packet.destination), packet.wrapping.word)};
-  return packet.wrapping.word != kWrongHolder;
-}
+// No router may split IPv6, so where a link has no room for the wrapping, its tag ends the flow label. The
+// source then begins as no address does, and the four bits that it had begin the label.
+constexpr __u32 kFoldedVersion = 0xd;
+constexpr __u32 kFoldedName = 0xe;
 
-// No router may split IPv6, so where a link has no room for the wrapping, the name ends the flow label.
-// The source then begins as no address does, and the four bits that it had begin the label.
-constexpr __u32 kFoldedStart = 0xe;
-
-INLINE bool has_folded_name(const Packet& packet) {
-  return packet.v6 && swapped(packet.source.words[0]) >> 28 == kFoldedStart;
+INLINE bool is_folded(const Packet& packet) {
+  return packet.v6 &&
+         (swapped(packet.source.words[0]) >> 28) - kFoldedVersion <= kFoldedName - kFoldedVersion;
 }
 
 INLINE bool begin_source(__sk_buff* frame, Packet& packet, __u32 start) {
@@ -97,14 +87,19 @@ INLINE bool begin_source(__sk_buff* frame, Packet& packet, __u32 start) {
   return store(frame, kSourceAt, first, BPF_F_RECOMPUTE_CSUM);
 }
 
-INLINE bool fold_name(__sk_buff* frame, Packet& packet) {
-  return set_label(frame, swapped(packet.source.words[0]) >> 28 << 16 | packet.wrapping.word % 0x10000) &&
-         begin_source(frame, packet, kFoldedStart);
+INLINE bool needs_folding(const Packet& packet) {
+  return !packet.wrapped && packet.tag != 0 && packet.wrapping.word != 0 && !packet.wrapping.has(kExit);
 }
 
-INLINE bool unfold_name(__sk_buff* frame, Packet& packet) {
+INLINE bool fold(__sk_buff* frame, Packet& packet) {
+  return set_label(frame, swapped(packet.source.words[0]) >> 28 << 16 | packet.tag) &&
+         begin_source(frame, packet, kFoldedVersion + packet.wrapping.word / Wrapping::kForPhone % 2);
+}
+
+INLINE bool unfold(__sk_buff* frame, Packet& packet) {
   const __u32 label = flow_label(frame);
-  packet.wrapping = {Wrapping::kForPhone | label % 0x10000};
+  packet.wrapping = {((swapped(packet.source.words[0]) >> 28) - kFoldedVersion) * Wrapping::kForPhone};
+  packet.tag = label;
   return set_label(frame, 0) && begin_source(frame, packet, label >> 16);
 }
 

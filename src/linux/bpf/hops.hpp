@@ -5,30 +5,56 @@
 // Where the routes lead a packet.
 namespace tidemesh::bpf {
 
-enum class Match : __u32 { none, default_route, longer };
+// A place in Tables::hops, or kLocal with one in Tables::phones. The stack has no room for a Hop.
+struct Step {
+  static constexpr __u16 kByDefault = kHops;
+  static constexpr __u16 kNoRoute = 2 * kHops;
 
-// A hop with no interface is a route that drops. The pool has such a route, so its packets never take a
-// shorter prefix.
-INLINE Match find_hop(const Packet& packet, Hop& hop, __u32& anchor) {
-  const __u32 index = index_of(packet, packet.destination);
-  const __u16 entry = index == kOutbound ? anchor_of(router_of(packet.destination)) : host_entry(index);
-  if ((entry & kLocal) != 0) {
-    const __u64 mac = tables.phones[entry % kPhones];
-    hop.interface = mac != 0 ? tables.access : 0;
-    __builtin_memcpy(hop.macs, &mac, ETH_ALEN);
-    __builtin_memcpy(hop.macs + ETH_ALEN, tables.gateway_mac, ETH_ALEN);
-    return Match::longer;
-  }
-  if (entry != 0) {
-    anchor = entry;
-    hop = tables.hops[tables.anchor_hops[entry % kAnchors]];
-    return Match::longer;
-  }
-  const Destination key{kDestinationBits, packet.v6, packet.destination};
+  __u16 place;
+  __u16 anchor;  // whose route it is, or 0
+
+  __attribute__((always_inline)) bool is_local() const { return (place & kLocal) != 0; }
+  __attribute__((always_inline)) bool is_specific() const { return is_local() || place < kByDefault; }
+};
+
+// It drops if that router is out of reach, or the anchor is 0.
+INLINE Step step_toward(__u16 anchor) { return {tables.anchor_hops[anchor % kAnchors], anchor}; }
+
+INLINE const Hop& hop_to_router(__u32 id) { return tables.hops[step_toward(anchor_of(id)).place % kHops]; }
+
+// Or 0, which drops.
+VERIFIED_ONCE __u32 interface_at(__u32 place) {
+  if ((place & kLocal) == 0) return tables.hops[place % kHops].interface;
+  return tables.phones[place % kPhones] != 0 ? tables.access : 0;
+}
+
+INLINE bool address_frame(__sk_buff* frame, Step step) {
+  if (!step.is_local()) return store(frame, 0, tables.hops[step.place % kHops].macs);
+  __u8 macs[sizeof(Hop::macs)];
+  __builtin_memcpy(macs, &tables.phones[step.place % kPhones], ETH_ALEN);
+  __builtin_memcpy(macs + ETH_ALEN, tables.gateway_mac, ETH_ALEN);
+  return store(frame, 0, macs);
+}
+
+// Takes the halves of an Address, and gives a Step. The pool has a route that drops, so its packets never
+// take a shorter prefix.
+VERIFIED_ONCE __u32 step_to(__u32 index, bool v6, __u64 first, __u64 second) {
+  Destination key{kDestinationBits, v6};
+  __builtin_memcpy(&key.address.words[0], &first, sizeof first);
+  __builtin_memcpy(&key.address.words[2], &second, sizeof second);
+  const __u16 entry = index == kOutbound ? anchor_of(router_of(key.address)) : host_entry(index);
+  if (entry != 0) return __builtin_bit_cast(__u32, (entry & kLocal) != 0 ? Step{entry} : step_toward(entry));
   const PrefixRoute* route = lookup<PrefixRoute>(&prefixes, &key);
-  if (route == nullptr) return Match::none;
-  hop = tables.hops[route->place];
-  return route->is_default != 0 ? Match::default_route : Match::longer;
+  const __u16 place = route != nullptr ? route->place + route->is_default * Step::kByDefault : Step::kNoRoute;
+  return __builtin_bit_cast(__u32, Step{place});
+}
+
+// For a packet that names no router.
+INLINE Step find_step(const Packet& packet) {
+  __u64 halves[2];
+  __builtin_memcpy(halves, &packet.destination, sizeof halves);
+  return __builtin_bit_cast(Step,
+                            step_to(index_of(packet, packet.destination), packet.v6, halves[0], halves[1]));
 }
 
 // Null unless some border has announced the destination's network.
@@ -44,12 +70,6 @@ INLINE const Stops* stops_of_network(const Packet& packet) {
                  index_of(packet, packet.source) != kOutside
              ? stops
              : nullptr;
-}
-
-// It drops if that router is out of reach.
-INLINE Hop hop_to_router(__u32 id) {
-  const __u16 anchor = anchor_of(id);
-  return tables.hops[anchor != 0 ? tables.anchor_hops[anchor % kAnchors] : 0];
 }
 
 // Why a packet could not simply be sent on or dropped.

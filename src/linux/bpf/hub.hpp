@@ -18,13 +18,11 @@ INLINE Outcome pass_on(__sk_buff* frame, Packet& packet) {
   if (packet.detoured()) return {drop(wrapped_outside)};
   if (packet.wrapped) {
     if (!came_from_district(frame)) return {drop(wrapped_outside)};
-    if (!packet.wrapping.has(kExit)) {
-      if (!may_be_for_holder(packet)) return {drop(from_outside)};
-      if (!packet.wrapping.names_phone())
-        return {unwrap(frame, packet) ? go_out_by_hub() : drop(not_routable)};
-    }
-  } else if (has_folded_name(packet)) {
-    if (!came_from_district(frame) || !unfold_name(frame, packet)) return {drop(wrapped_outside)};
+    const bool travels = packet.wrapping.has(Wrapping::kStamped) && packet.wrapping.router() != own_box();
+    if (packet.wrapping.is_inward(Wrapping::kFollowsQuote) && !travels)
+      return {unwrap(frame, packet) ? go_out_by_hub() : drop(not_routable)};
+  } else if (is_folded(packet)) {
+    if (!came_from_district(frame) || !unfold(frame, packet)) return {drop(wrapped_outside)};
   }
   packet.hide_from_verifier(frame);
   const __u32 to = index_of(packet, packet.destination);
@@ -45,11 +43,12 @@ INLINE Outcome pass_on(__sk_buff* frame, Packet& packet) {
   if (is_border() && to != kOutside && index_of(packet, packet.source) == kOutside)
     note_let_in(frame, packet);
   packet.hide_from_verifier(frame);
-  if (frame->ingress_ifindex == 0) allow_for_wrapping(frame, packet);
+  if (frame->ingress_ifindex == 0 && to != kOutside) allow_for_wrapping(frame, packet);
   packet.hide_from_verifier(frame);
-  if (is_border() && came_from_outside(frame, packet)) packet.wrapping = {name_phone(frame, packet)};
-  packet.hide_from_verifier(frame);
-  if (!packet.wrapped && !may_be_for_holder(packet)) return {drop(from_outside)};
+  if (is_border() && came_from_outside(frame, packet)) {
+    packet.tag = name_phone(frame, packet);
+    packet.wrapping = {static_cast<__u32>(is_below(0, packet.tag)) * Wrapping::kForPhone};
+  }
   packet.hide_from_verifier(frame);
   return forward<Entrance::hub>(frame, packet, packet.ttl);
 }

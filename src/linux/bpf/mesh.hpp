@@ -1,5 +1,6 @@
 #pragma once
 
+#include "linux/bpf/errors.hpp"
 #include "linux/bpf/forward.hpp"
 
 // The programs on the mesh interfaces.
@@ -161,6 +162,8 @@ extern "C" SECTION("tc") int mesh_out(__sk_buff* frame) {
   const __u32 phone = sender != kOutside ? sender : receiver;
   if (phone == kOutside && takes_outdated_route(frame, packet, ethernet)) return drop(no_route);
   if (phone != kOutside) frame->priority = 0;
+  if (frame->ingress_ifindex == 0 && receiver == kOutside) allow_for_wrapping(frame, packet);
+  packet.hide_from_verifier(frame);
   const Fate fate = classify(frame, packet, ethernet, phone);
   if (fate.lane == Lane::dropped) return drop(over_pace);
   if (phone != kOutside) {

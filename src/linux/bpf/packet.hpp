@@ -38,6 +38,7 @@ struct Packet {
   __u8 protocol;
   __u8 ttl;
   __u16 start;  // the header's first two bytes, which hold the DSCP
+  __u16 tag;    // of a wrapping that names no exit. IPv6 has it in the flow label.
 
   __attribute__((always_inline)) __u32 wrapping_bytes() const {
     return wrapped * kWrappingBytes + has_tour * sizeof(Tour);
@@ -67,6 +68,7 @@ struct Packet {
   __attribute__((always_inline)) bool parse(__sk_buff* frame, __u32 offset) {
     v6 = frame->protocol == swapped<__u16>(ETH_P_IPV6);
     wrapping = {};
+    tag = 0;
     constexpr __u32 kIsFragment = 1U << 31;
     __u32 option[2]{};
     if (v6) {
@@ -86,6 +88,7 @@ struct Packet {
       if ((swapped(option[0]) & 0xffffff) == kDetourFraming6) wrapping = {Wrapping::kBehindDetour};
       if (wrapped) {
         wrapping = {swapped(option[1])};
+        tag = header.flow_lbl[1] << 8 | header.flow_lbl[2];
         protocol = swapped(option[0]) >> 24;
         payload += wrapping_bytes();
       }
@@ -113,6 +116,7 @@ struct Packet {
     if (option[0] == swapped(kDetourFraming4)) wrapping = {Wrapping::kBehindDetour};
     if (wrapped) {
       wrapping = {swapped(option[1])};
+      tag = swapped(option[0]);
       options = header.ihl * 4U != sizeof header + wrapping_bytes();
     }
     first_header = protocol = header.protocol;

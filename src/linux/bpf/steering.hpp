@@ -1,6 +1,7 @@
 #pragma once
 
 #include "linux/bpf/hints.hpp"
+#include "linux/bpf/stamps.hpp"
 #include "linux/bpf/wrapping.hpp"
 
 // Sends a packet that begins its way to the internet at this router to its exit, or on a tour to find it.
@@ -8,7 +9,7 @@ namespace tidemesh::bpf {
 
 // Whether its wrapping names this router as the exit.
 INLINE bool leaves_here(const Packet& packet) {
-  return packet.wrapping.has(kExit) && packet.wrapping.router() == tables.outbound % kExit;
+  return packet.wrapping.has(kExit) && packet.wrapping.router() == own_box();
 }
 
 // Null before the daemon has made any plan.
@@ -100,12 +101,15 @@ INLINE __u32 course_of_datagram(const Packet& packet, const Stops& stops, Hint& 
   if (stranded) refuse_here(hint, now);
   // A kernel with no border in sight may still have the way to one, as after a restart.
   if (stops.borders[0] == 0) return hint.ended ? kEnded : hint.confirmed * hint.exit;
-  if (hint.confirmed && stops.awaits(hint.exit)) return hint.exit;
+  // Even if it had begun to tour again, as it does when its exit comes and goes.
+  if (hint.exit != 0 && stops.awaits(hint.exit)) return hint.exit;
   if (hint.confirmed && hint.revision == stops.revision && now - hint.used < kLifeOfHint &&
       (stops.has(hint.exit) || stops.goes_onward()))
     return hint.exit;
   hint.confirmed = false;
   hint.revision = stops.revision;
+  if (stops.borders[1] >= Stops::kForConnections)
+    return Wrapping::of(stops.borders[0], Purpose::last_stop, stops.revision).word;
   return tour_from(stops, stops.borders[0]);
 }
 
@@ -132,9 +136,10 @@ INLINE bool begin_tour(__sk_buff* frame, Packet& packet, const Stops& stops) {
   const __u32 first = kExit | packet.wrapping.router();
   Tour tour{};
   for (__u32 stop = 1; stop < Stops::kMost; ++stop) {
-    const __u32 border = stops.borders[stop];
-    tour.rest[stop - 1] = swapped<__u32>(border + is_below(border % Stops::kIfUnknown ^ first, 1) *
-                                                      (stops.borders[0] - border));
+    const __u32 border = stops.borders[stop] % Stops::kForConnections;
+    volatile __u32& place = tour.rest[stop - 1];  // or every stop's terms would be on the stack at once
+    place = swapped<__u32>(border +
+                           is_below(border % Stops::kIfUnknown ^ first, 1) * (stops.borders[0] - border));
   }
   return set_wrapping(frame, packet, kTourBytes, tour);
 }
@@ -142,7 +147,7 @@ INLINE bool begin_tour(__sk_buff* frame, Packet& packet, const Stops& stops) {
 // Only the border that let a packet in can translate an error about it, and only the phone's router knows
 // where to seek that. So the error follows the route of the packet that it quotes, as far as that router.
 // Gives the stops if it is to tour.
-INLINE const Stops* steer_error(__sk_buff* frame, Packet& packet, Hop& hop, const Stops* stops) {
+INLINE const Stops* steer_error(__sk_buff* frame, Packet& packet, Step& step, const Stops* stops) {
   Packet quoted;
   if (tables.steering.has_peers == 0 || !quoted.read(frame, packet.payload + kIcmpHeader)) return nullptr;
   const __u32 owner = owner_of(quoted, quoted.destination);
@@ -157,21 +162,21 @@ INLINE const Stops* steer_error(__sk_buff* frame, Packet& packet, Hop& hop, cons
                                                           : tour_from(*stops, stops->borders[0])};
     return stops;
   } else if (index_of(packet, packet.source) == kGateway) {
-    packet.wrapping = {Wrapping::kFollowsQuote};
-    __u32 anchor = 0;
-    find_hop(quoted, hop, anchor);
+    const __u32 stamped = __builtin_bit_cast(Stamp, restamp(owner - tables.pool, 0, 0)).wrapping.word;
+    packet.wrapping = {Wrapping::kFollowsQuote | stamped};
+    step = find_step(quoted);
   }
   return nullptr;
 }
 
 // For a packet that has no wrapping yet. Errors and longer tours are left to hub_out.
 template <bool kAtHub>
-INLINE Snag steer(__sk_buff* frame, Packet& packet, Hop& hop) {
+INLINE Snag steer(__sk_buff* frame, Packet& packet, Step& step) {
   if (packet.options) return Snag::none;
   const Stops* stops = stops_of_network(packet);
   if (packet.is_icmp_error(frame)) {
     if (!kAtHub) return Snag::needs_hub;
-    stops = steer_error(frame, packet, hop, stops);
+    stops = steer_error(frame, packet, step, stops);
     if (stops == nullptr) return Snag::none;
   } else {
     const __u32 owner = owner_of(packet, packet.source);

@@ -72,7 +72,7 @@ INLINE __u32 mtu_that_stops_stray(__sk_buff* frame, const Packet& packet) {
 
 INLINE int send_stray(__sk_buff* frame, Packet& packet, __u8 ttl) {
   packet.wrapping = Wrapping::of(priority_of(frame), packet.v6 ? Purpose::straight : Purpose::last_stop, 0);
-  const Hop hop = hop_to_router(packet.wrapping.router());
+  const Hop& hop = hop_to_router(packet.wrapping.router());
   if (hop.interface == 0) return drop(no_route);
   packet.set_ttl(frame, ETH_HLEN, ttl);
   const bool marked = !packet.v6 || (move_byte(frame, kSourceAt, kEndOfLabelAt) &&

@@ -39,15 +39,20 @@ inline constexpr __u32 kRecentExits = 512;
 inline constexpr __u32 kBans = 8192;
 inline constexpr __u32 kPrefixes = 1 << 21;
 inline constexpr __u16 kBabelPort = 6696;
-// What phones leave free of a mesh link's MTU. An exit takes 8 bytes of it and a detour 24, or a tour all.
+// What phones leave free of a mesh link's MTU. A wrapping takes 8 bytes and a detour 24, or a tour all.
 inline constexpr __u32 kWrappingRoom = 32;
 
-// A host entry is 0 for no route, an anchor, or kLocal with a place in Tables::phones.
 inline constexpr __u16 kLocal = 0x8000;
 
-// An array's elements take 8 bytes at least, so four addresses share one.
+// It changes in one store.
+struct alignas(__u32) HostEntry {
+  __u16 place;  // 0 for no route, an anchor, or kLocal with a place in Tables::phones
+  __u16 version;
+};
+
+// An array's elements take 8 bytes at least, so two addresses share one.
 struct HostGroup {
-  __u16 entries[4];
+  __u32 entries[2];
 };
 
 struct PrefixKey {
@@ -232,6 +237,8 @@ struct Tables {
   Usage usage;
   Backlogs backlogs;
   Watch watches[kHops];
+  __u32 boxes[kAnchors];  // the lasting ids of the anchors that host entries name
+  __u32 heirs[kAnchors];  // kExit and a lasting id, or 0
   __u8 anchor_hops[kAnchors];
   __u8 anchor_detours[kAnchors];  // slots in `detours`
   __u64 detours_until;

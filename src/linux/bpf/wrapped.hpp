@@ -15,11 +15,16 @@ enum class Purpose : __u32 {
 
 // Sends a packet somewhere that its destination does not say. docs/wire.md has the format.
 struct Wrapping {
+  // With kExit.
   static constexpr int kPurposeShift = 25;
-  static constexpr __u32 kFollowsQuote = 1 << 27;  // an ICMP error, on its way to the phone's router
   static constexpr int kRevisionShift = 28;
-  // Without kExit, and beside a phone's name: an answer that is for no other holder of its address.
-  static constexpr __u32 kForPhone = 1 << 28;
+  // Without it. A stamp names a phone's router, and the packet's tag is that location's version.
+  static constexpr __u32 kTurn = 1 << 25;  // counts the changes of router that brought no later version
+  static constexpr __u32 kTurns = 7 * kTurn;
+  static constexpr __u32 kForPhone = 1 << 28;  // the tag is a phone's name, and no other holder may get it
+  static constexpr __u32 kFollowsQuote = 1 << 29;  // an ICMP error, on its way to the phone's router
+  static constexpr __u32 kPastHeir = 1 << 30;
+  static constexpr __u32 kStamped = 1U << 31;
   static constexpr __u32 kBehindDetour = 1;  // in place of one that was not read
 
   __u32 word;
@@ -32,11 +37,13 @@ struct Wrapping {
     return of(exit, purpose, word >> kRevisionShift);
   }
   __attribute__((always_inline)) bool has(__u32 flag) const { return (word & flag) != 0; }
-  __attribute__((always_inline)) bool names_phone() const {
-    return (word & (kExit | kForPhone)) == kForPhone;
-  }
+  __attribute__((always_inline)) bool is_inward(__u32 flag) const { return (word & (kExit | flag)) == flag; }
+  __attribute__((always_inline)) bool names_phone() const { return is_inward(kForPhone); }
+  __attribute__((always_inline)) bool names_router() const { return has(kExit | kStamped); }
   __attribute__((always_inline)) __u32 router() const { return word % kExit; }
-  __attribute__((always_inline)) Purpose purpose() const { return Purpose{word >> kPurposeShift & 3}; }
+  __attribute__((always_inline)) Purpose purpose() const {
+    return Purpose{word >> kPurposeShift & (word / kExit % 2 * 3)};
+  }
   __attribute__((always_inline)) bool is_of(__u32 revision) const {
     return (word ^ revision << kRevisionShift) >> kRevisionShift == 0;
   }
@@ -51,7 +58,7 @@ struct Tour {
 
 inline constexpr int kWrappingBytes = 8;
 // What comes before it: an option of IPv4, or one alone in a Destination Options header (RFC 4727).
-inline constexpr __u32 kFraming4 = 158U << 24 | kWrappingBytes << 16;  // and a sender_tag()
+inline constexpr __u32 kFraming4 = 158U << 24 | kWrappingBytes << 16;  // and the tag
 inline constexpr __u32 kFraming6 = 0x1e << 8 | sizeof(Wrapping);
 inline constexpr int kTourBytes = kWrappingBytes + sizeof(Tour);
 inline constexpr __u32 kTourFraming4 = 158U << 24 | kTourBytes << 16;

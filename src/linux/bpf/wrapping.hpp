@@ -49,12 +49,16 @@ INLINE Tour tour_of(__sk_buff* frame, const Packet& packet) {
   return tour;
 }
 
-// Gives the packet its Wrapping in that many bytes, which may be none. One that it has already keeps its tag.
-INLINE bool set_wrapping(__sk_buff* frame, Packet& packet, __u32 bytes, const Tour& tour = {}) {
+// Gives the packet its Wrapping in that many bytes, which may be none. One for an exit is tagged with its
+// sender, and keeps that tag. A `ttl` of 0 leaves its own.
+INLINE bool set_wrapping(__sk_buff* frame, Packet& packet, __u32 bytes, const Tour& tour = {}, __u8 ttl = 0) {
   const int growth = hidden(frame, bytes - packet.wrapping_bytes());
-  __u16 tag = 0;
-  if (packet.wrapped && !packet.v6) load(frame, ETH_HLEN + sizeof(iphdr) + 2, tag);
-  if (!packet.wrapped) tag = swapped<__u16>(tag_of_holder(swapped(owner_of(packet, packet.source))));
+  const bool outward = packet.wrapping.has(kExit);
+  if (outward && !packet.wrapped) {
+    packet.tag = tag_of_holder(swapped(owner_of(packet, packet.source)));
+  } else if (outward && packet.v6) {
+    packet.tag = 0;
+  }
   if (packet.options || (growth != 0 && !make_room(frame, growth, BPF_ADJ_ROOM_NET, kKeepOffloads)))
     return false;
   packet.wrapped = bytes != 0;
@@ -63,9 +67,10 @@ INLINE bool set_wrapping(__sk_buff* frame, Packet& packet, __u32 bytes, const To
   if (packet.payload != 0) packet.payload += growth;
   if (!packet.v6) {
     const __u32 framing = bytes == kTourBytes ? kTourFraming4 : kFraming4;
-    Wrapped<iphdr> all{{}, swapped(framing | swapped(tag)), swapped(packet.wrapping.word), tour};
+    Wrapped<iphdr> all{{}, swapped(framing | packet.tag), swapped(packet.wrapping.word), tour};
     if (!load(frame, ETH_HLEN, all.header)) return false;
     all.header.tot_len = stated_length(frame->len - ETH_HLEN);
+    all.header.ttl = ttl + all.header.ttl * is_below(ttl, 1);
     return store_header(frame, all, bytes);
   }
   const __u32 framing = bytes == kTourBytes ? kTourFraming6 : kFraming6;
@@ -74,7 +79,14 @@ INLINE bool set_wrapping(__sk_buff* frame, Packet& packet, __u32 bytes, const To
   if (!load(frame, ETH_HLEN, all.header)) return false;
   all.header.payload_len = stated_length(frame->len - ETH_HLEN - sizeof all.header);
   all.header.nexthdr = bytes != 0 ? IPPROTO_DSTOPTS : packet.first_header;
-  return store_wrapped(frame, all, bytes) && (tag == 0 || set_label(frame, kSendersLabel + swapped(tag)));
+  all.header.hop_limit = ttl + all.header.hop_limit * is_below(ttl, 1);
+  if (!outward || packet.tag != 0) {
+    const __u32 label = outward ? kSendersLabel + packet.tag : packet.tag * packet.wrapped;
+    all.header.flow_lbl[0] = (all.header.flow_lbl[0] & 0xf0) | label >> 16;
+    all.header.flow_lbl[1] = label >> 8;
+    all.header.flow_lbl[2] = label;
+  }
+  return store_wrapped(frame, all, bytes);
 }
 
 INLINE bool wrap(__sk_buff* frame, Packet& packet) {

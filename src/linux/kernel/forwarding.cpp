@@ -14,9 +14,10 @@ void KernelForwarding::on_too_many_phones() {
     report_fault("phones", fmt::format("cannot deliver to more than {} phones", bpf::kPhones));
 }
 
-void KernelForwarding::set_host(Ipv4 address, uint16_t entry) {
+void KernelForwarding::set_host(Ipv4 address, bpf::HostEntry entry) {
   const uint16_t old = host_entry(address);
-  parts_.restart_file.ways().set_host(parts_.pool.index(address), (entry & bpf::kLocal) == 0 ? entry : kSelf);
+  parts_.restart_file.ways().set_host(parts_.pool.index(address),
+                                      (entry.place & bpf::kLocal) == 0 ? entry.place : kSelf);
   MapForwarding::set_host(address, entry);
   if ((old & bpf::kLocal) == 0) return;
   parts_.restart_file.preserve_delivery(old % bpf::kPhones);

@@ -70,7 +70,7 @@ class KernelForwarding final : public MapForwarding {
   bool is_management_address(const Prefix& prefix) const;
   void before_delivering(uint32_t place, Ipv4 address, Mac phone) override;
   void on_too_many_phones() override;
-  void set_host(Ipv4 address, uint16_t entry) override;
+  void set_host(Ipv4 address, bpf::HostEntry entry) override;
   void shape(const NextHop& to) override;
 
   Parts parts_;

@@ -34,13 +34,28 @@ void MapForwarding::deliver_host(Ipv4 address, Mac phone) {
     if (place != 0) continue;
     place = mac;
     before_delivering(last_phone_, address, phone);
-    return set_host(address, bpf::kLocal | last_phone_);
+    return set_host(address,
+                    {static_cast<__u16>(bpf::kLocal | last_phone_), hosts_[pool_.index(address)].version});
   }
   on_too_many_phones();
   drop_host(address);
 }
 
-void MapForwarding::set_host(Ipv4 address, uint16_t entry) {
+void MapForwarding::set_heir(Anchor anchor, std::optional<uint32_t> hardware) {
+  publish(tables_.heirs[anchor % kMaxAnchors], exit_code(hardware));
+}
+
+void MapForwarding::anchor_host(Ipv4 address, const HostRoute& route) {
+  if (__u32& box = tables_.boxes[route.anchor % kMaxAnchors]; box != route.box) publish(box, route.box);
+  set_host(address, {route.anchor, route.version});
+}
+
+void MapForwarding::set_version(Ipv4 address, uint16_t version) {
+  if (const uint16_t place = host_entry(address); (place & bpf::kLocal) != 0)
+    publish(hosts_[pool_.index(address)], {place, version});
+}
+
+void MapForwarding::set_host(Ipv4 address, bpf::HostEntry entry) {
   assert(pool_.index(address) < pool_.size());
   const uint16_t old = host_entry(address);
   publish(hosts_[pool_.index(address)], entry);

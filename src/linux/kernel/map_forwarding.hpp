@@ -6,8 +6,8 @@
 
 namespace tidemesh::os {
 
-// Gives the core's routes to the BPF programs, in the daemon and in the simulator. Host routes are two arrays
-// in shared memory: address to anchor, and anchor to next hop.
+// Gives the core's routes to the BPF programs, in the daemon and in the simulator. Host routes are arrays
+// in shared memory: from an address to its router, and from that to the next hop.
 class MapForwarding : public Forwarding {
  public:
   MapForwarding(const Pool& pool, Maps& maps, NextHops& next_hops)
@@ -21,8 +21,10 @@ class MapForwarding : public Forwarding {
     maps_.set_router(hardware, anchor);
   }
   void deliver_host(Ipv4 address, Mac phone) override;
-  void anchor_host(Ipv4 address, Anchor anchor) override { set_host(address, anchor); }
-  void drop_host(Ipv4 address) override { set_host(address, 0); }
+  void set_heir(Anchor anchor, std::optional<uint32_t> hardware) override;
+  void anchor_host(Ipv4 address, const HostRoute& route) override;
+  void drop_host(Ipv4 address) override { set_host(address, {}); }
+  void set_version(Ipv4 address, uint16_t version) override;
   void prefetch_host(Ipv4 address) const override { prefetch_memory(&hosts_[pool_.index(address)]); }
   void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) override;
   void forget_prefix(const Prefix& prefix) override;
@@ -37,14 +39,14 @@ class MapForwarding : public Forwarding {
   void set_uplink(bool working);
   // New connections are refused in a family that has long had none.
   void set_ways_out(Upstreams ways, Time now);
-  // As in bpf::HostGroup.
-  uint16_t host_entry(Ipv4 address) const { return hosts_[pool_.index(address)]; }
+  // As in bpf::HostEntry.
+  uint16_t host_entry(Ipv4 address) const { return hosts_[pool_.index(address)].place; }
 
  protected:
   // `place` is the phone's in Tables::phones, where no packet can find it yet.
   virtual void before_delivering(uint32_t place, Ipv4 address, Mac phone) = 0;
   virtual void on_too_many_phones() = 0;
-  virtual void set_host(Ipv4 address, uint16_t entry);
+  virtual void set_host(Ipv4 address, bpf::HostEntry entry);
   // Brings the neighbour's queues up to date with its outlet.
   virtual void shape(const NextHop& to) = 0;
 
@@ -56,7 +58,7 @@ class MapForwarding : public Forwarding {
   const Pool& pool_;
   Maps& maps_;
   bpf::Tables& tables_;
-  uint16_t* hosts_;
+  bpf::HostEntry* hosts_;
   NextHops& next_hops_;
   uint32_t last_phone_ = 0;
 };

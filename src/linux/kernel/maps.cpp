@@ -42,6 +42,8 @@ bpf::Stops stops_of(const Stops& stops) {
       .opens = exit_code(stops.opens), .revision = stops.revision, .alone = stops.alone ? 1U : 0U};
   for (size_t stop = 0; stop < stops.borders.size(); ++stop)
     coded.borders[stop] = exit_code(stops.borders[stop]) | (stop < stops.listed ? 0 : bpf::Stops::kIfUnknown);
+  if (stops.borders.size() == 1 && stops.opens && stops.opens != stops.borders.front())
+    coded.borders[1] = coded.opens | bpf::Stops::kForConnections;
   if (stops.onward)
     std::ranges::fill(std::span(coded.borders).subspan(stops.borders.size()), bpf::Stops::kOnward);
   std::ranges::transform(stops.awaited, coded.awaited, exit_code);
@@ -49,7 +51,8 @@ bpf::Stops stops_of(const Stops& stops) {
 }
 
 std::map<std::string, uint32_t> Maps::sizes(const Pool& pool, bool border) {
-  std::map<std::string, uint32_t> sizes{{"hosts", pool.size() * sizeof(uint16_t) / sizeof(bpf::HostGroup)}};
+  std::map<std::string, uint32_t> sizes{
+      {"hosts", pool.size() * sizeof(bpf::HostEntry) / sizeof(bpf::HostGroup)}};
   if (border) {
     sizes.insert({{"holdings", pool.size()},
                   {"bindings", bpf::kBindings},
@@ -73,7 +76,7 @@ Maps::Maps(const Pool& pool, bool border, const Place& place)
       garden_(place.open("garden")),
       flows_{place.open("plans"), place.open("hints"), place.open("bindings"), place.open("clients")},
       tables_(tables_map_->share(sizeof(bpf::Tables))),
-      hosts_(hosts_map_->share(pool.size() * sizeof(uint16_t))) {
+      hosts_(hosts_map_->share(pool.size() * sizeof(bpf::HostEntry))) {
   if (border) holdings_ = place.open("holdings")->share(pool.size() * sizeof(bpf::Holding));
   tables().pool = pool.at(0).value;
   tables().size = pool.size();

@@ -62,7 +62,7 @@ class Maps {
   Time now() const { return now_(); }
   bpf::Tables& tables() { return *static_cast<bpf::Tables*>(tables_.get()); }
   // One entry for each address of the pool.
-  uint16_t* hosts() { return static_cast<uint16_t*>(hosts_.get()); }
+  bpf::HostEntry* hosts() { return static_cast<bpf::HostEntry*>(hosts_.get()); }
   // Routes a prefix to a place in Tables::hops, or forgets it.
   void set_prefix(const Prefix& prefix, std::optional<uint8_t> hop);
   void set_router(uint32_t hardware, std::optional<uint16_t> anchor);

@@ -37,10 +37,13 @@ class Frame:
     @property
     def icmp_type(self) -> int | None:
         if self.kind == IPV4 and self.data[23] == socket.IPPROTO_ICMP:
-            return self.data[34]
-        if self.kind == IPV6 and self.data[20] == socket.IPPROTO_ICMPV6:
-            return self.data[54]
-        return None
+            return self.data[14 + self.data[14] % 16 * 4]
+        if self.kind != IPV6:
+            return None
+        protocol, start = self.data[20], 54
+        while protocol == socket.IPPROTO_DSTOPTS:
+            protocol, start = self.data[start], start + 8 + self.data[start + 1] * 8
+        return self.data[start] if protocol == socket.IPPROTO_ICMPV6 else None
 
 
 class Capture:

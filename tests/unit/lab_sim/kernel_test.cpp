@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <set>
 
 #include "linux/bpf/wrapped.hpp"
 #include "sim/table_watch.hpp"
@@ -105,7 +106,7 @@ TEST_F(Kernels, ThePoolNeverFallsToAShorterRoute) {
   EXPECT_EQ(next_hop(false), Mac{});
   at(1).route_prefix(Prefix::of(kAddress, 32), via(2));
   EXPECT_EQ(next_hop(false), radio_mac(2));
-  at(1).anchor_host(kAddress, 7);
+  at(1).anchor_host(kAddress, {7, 7});
   EXPECT_EQ(next_hop(false), Mac{});
 }
 
@@ -119,7 +120,7 @@ TEST_F(Kernels, APhoneMaySendOnlyFromTheAddressDeliveredToIt) {
   at(0).deliver_host(kAddress, kPhone);
   EXPECT_TRUE(admits(kPhone));
   EXPECT_FALSE(admits(numbered_mac(3, 2)));
-  at(0).anchor_host(kAddress, 1);
+  at(0).anchor_host(kAddress, {1, 1});
   EXPECT_FALSE(admits(kPhone));
 }
 
@@ -209,20 +210,124 @@ TEST_F(Kernels, NoPhoneIsGivenAWrongChecksum) {
 }
 
 TEST_F(Kernels, ALoopIsTimedFromTheChangeThatMakesItToTheOneThatEndsIt) {
-  for (Rig& rig : rigs) rig.kernel.newest().anchor_host(kAddress, 1);
+  for (Rig& rig : rigs) {
+    rig.kernel.newest().anchor_host(kAddress, {1, 9});
+    rig.kernel.newest().anchor_router(9, 1);
+  }
   at(0).route_anchor(1, via(1));
   at(1).route_anchor(1, via(2));
   check(1s);
   EXPECT_TRUE(watch.idle());
   at(1).route_anchor(1, via(0));
   check(2s);
-  at(0).drop_host(kAddress);
+  at(0).route_anchor(1, std::nullopt);
   check(3s);
   ASSERT_EQ(watch.loops().size(), 1);
   EXPECT_EQ(watch.loops()[0].first, 2s);
   EXPECT_EQ(watch.loops()[0].last, 3s);
   EXPECT_TRUE(watch.idle());
 }
+
+// A daemon that is paused leaves an old location in its kernel, and one that restarts may have any or none.
+// So this tries every location at each of three routers in a line, and every choice of heirs for one of them.
+class Stamps : public Kernels, public testing::WithParamInterface<bool> {
+ protected:
+  static constexpr RouterIndex kRouters = kBorder + 1;
+  static constexpr std::array<uint16_t, 3> kVersions{0, 0xffff, 1};  // rising, across the wrap
+
+  struct Location {
+    int rank = -1;  // of its version
+    RouterIndex router = 0;
+    auto operator<=>(const Location&) const = default;
+  };
+  struct Journey {
+    std::optional<RouterIndex> delivered_by;
+    bool repeats = false;  // a router with the same stamp, but for its count of turns
+  };
+
+  Stamps() {
+    for (RouterIndex here = 0; here < kRouters; ++here) {
+      for (RouterIndex to = 0; to < kRouters; ++to) {
+        if (to == here) continue;
+        at(here).anchor_router(to, to + 1);
+        at(here).route_anchor(to + 1, via(to > here ? here + 1 : here - 1));
+      }
+    }
+  }
+
+  void install(RouterIndex here, Location location) {
+    if (location.rank < 0) return at(here).drop_host(kAddress);
+    const uint16_t version = kVersions.at(location.rank);
+    if (location.router != here)
+      return at(here).anchor_host(kAddress,
+                                  {static_cast<Anchor>(location.router + 1), location.router, version});
+    at(here).deliver_host(kAddress, kPhone);
+    at(here).set_version(kAddress, version);
+  }
+
+  Journey send_from(RouterIndex here) {
+    Buffer frame = udp_frame(
+        {radio_mac(here), {}, GetParam(), kInternetIpv4, kAddress, kInternetIpv6, from_phone().source6},
+        {1, 2});
+    Journey journey;
+    std::set<std::tuple<RouterIndex, uint32_t, uint16_t>> seen;
+    std::set<std::tuple<RouterIndex, uint32_t, uint16_t>> seen_but_for_turns;
+    for (long rank = 0;;) {
+      frame = rigs[here].pass(Port::radio, frame);
+      if (frame.empty()) return journey;
+      const Packet packet = parse_packet(frame).value();
+      if (packet.to == kPhone) return {here, journey.repeats};
+      const uint32_t word = Reader(packet.wrapping).u32();
+      const uint16_t version = Reader(Bytes(frame).subspan(kEthernetHeader + (packet.v6 ? 2 : 22))).u16();
+      const long next_rank = std::ranges::find(kVersions, version) - kVersions.begin();
+      if (next_rank < std::exchange(rank, next_rank) || !seen.emplace(here, word, version).second) {
+        ADD_FAILURE() << "a stamp has fallen, or come round again, at router " << here;
+        return journey;
+      }
+      journey.repeats |= !seen_but_for_turns.emplace(here, word & ~bpf::Wrapping::kTurns, version).second;
+      here = number_of(packet.to);
+    }
+  }
+};
+
+TEST_P(Stamps, NoTablesMakeALoopAndThoseThatRoamsLeaveDeliver) {
+  constexpr int kLocations = 1 + kVersions.size() * kRouters;
+  size_t sound_tables = 0;
+  for (int choice = 0; choice < kLocations * kLocations * kLocations; ++choice) {
+    std::array<Location, kRouters> held;
+    for (int here = 0, rest = choice; here < int{kRouters}; ++here, rest /= kLocations) {
+      if (const int own = rest % kLocations - 1; own >= 0)
+        held.at(here) = {own / int{kRouters}, own % kRouters};
+      install(here, held.at(here));
+    }
+    // The router that a location names has it or a later one, and only the latest is still delivered.
+    const Location latest = std::ranges::max(held);
+    const bool sound = std::ranges::all_of(held, [&](Location each) {
+      return each.rank >= 0 && (each == latest ? held.at(each.router) == each : held.at(each.router) > each);
+    });
+    sound_tables += sound ? 1 : 0;
+    for (int heirs = 0; heirs < 81; ++heirs) {
+      const RouterIndex lost = heirs / 27;
+      for (RouterIndex here = 0, rest = heirs; here < kRouters; ++here, rest /= kRouters) {
+        for (RouterIndex other = 0; other < kRouters; ++other) {
+          const bool has_heir = other == lost && rest % kRouters != lost;
+          at(here).set_heir(other + 1, has_heir ? std::optional(rest % kRouters) : std::nullopt);
+        }
+      }
+      const bool no_heirs = heirs % 27 == int(lost) * 13;
+      for (RouterIndex first = 0; first < kRouters; ++first) {
+        const Journey journey = send_from(first);
+        if (!sound || !no_heirs) continue;
+        EXPECT_EQ(journey.delivered_by, latest.router);
+        EXPECT_FALSE(journey.repeats);
+      }
+      ASSERT_FALSE(HasFailure()) << "locations " << choice << ", heirs " << heirs;
+    }
+  }
+  EXPECT_GT(sound_tables, 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Families, Stamps, testing::Bool());
 
 TEST_F(Kernels, ALoopEndsWhenOneOfItsLinksIsCut) {
   at(0).route_prefix(Prefix::of(Ipv4{}, 0), via(1));

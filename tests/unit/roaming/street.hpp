@@ -81,7 +81,7 @@ class Street : public testing::Test {
       forwarded.erase(address);
       ++deliveries;
     }
-    void anchor_host(Ipv4 address, Anchor /*anchor*/) override {
+    void anchor_host(Ipv4 address, const HostRoute& /*route*/) override {
       delivered.erase(address);
       forwarded.insert(address);
     }
