@@ -1,6 +1,5 @@
 #include "history/port_history.hpp"
 
-#include "history/search.hpp"
 #include "linux/io/faults.hpp"
 
 namespace tidemesh::shell {
@@ -12,19 +11,14 @@ constexpr Duration kTidyEvery = 30min;
 // One may have outlasted its other flows with a shared port.
 constexpr size_t kManyWithoutBlock = 3;
 
-// A line has this after a + or a -, and then the inner address.
-std::string name_of(Ipv4 outer, uint16_t first_port) {
-  return fmt::format("{}:{} ", to_string(outer), first_port);
-}
-
 std::string lines_between(const std::vector<os::PortUse>& old, const std::vector<os::PortUse>& fresh,
                           WallTime time) {
   std::string lines;
   const auto add = [&, text = to_text(time)](char sign, const auto& these, const auto& but) {
     for (const os::PortUse& use : these) {
       if (!std::ranges::binary_search(but, use))
-        lines +=
-            fmt::format("{} {}{}{}\n", text, sign, name_of(use.outer, use.first_port), to_string(use.inner));
+        lines += fmt::format("{} {}{}{}\n", text, sign, port_in_line(use.outer, use.first_port),
+                             to_string(use.inner));
     }
   };
   add('-', old, fresh);
@@ -32,51 +26,7 @@ std::string lines_between(const std::vector<os::PortUse>& old, const std::vector
   return lines;
 }
 
-void search_file(const HistoryFile& file, const std::string& name, WallTime time, PortFindings& found) {
-  std::vector<std::pair<bool, Ipv4>> unsealed;
-  std::map<Ipv4, WallTime> open;
-  WallTime sealed = WallTime::min();
-  bool sound = true;
-  const auto close = [&](Ipv4 inner, WallTime from) {
-    if (from > time + Question::kMargin || sealed < time - Question::kMargin) return;
-    if (found.users.size() == PortFindings::kMostUsers && !found.users.contains(inner)) return;
-    auto& [first, last] = found.users.try_emplace(inner, from, sealed).first->second;
-    first = std::min(first, from);
-    last = std::max(last, sealed);
-  };
-  file.read(
-      [&](std::string_view, std::string_view rest) {
-        if (!sound || !rest.substr(1).starts_with(name)) return;
-        if (const auto inner = parse_ipv4(rest.substr(1 + name.size())))
-          unsealed.emplace_back(rest[0] == '+', *inner);
-      },
-      [&](WallTime until, bool as_written) {
-        if (!(sound &= as_written)) return;
-        sealed = until;
-        for (const auto& [begins, inner] : std::exchange(unsealed, {})) {
-          if (begins) {
-            open.try_emplace(inner, until);
-          } else if (const auto ended = open.extract(inner)) {
-            close(inner, ended.mapped());
-          }
-        }
-      });
-  for (const auto& [inner, from] : open) close(inner, from);
-  found.recorded |=
-      file.sealed && file.clock != ClockState::changed_later && file.begun <= time && time <= sealed;
-}
-
 }  // namespace
-
-PortFindings search_ports(const std::vector<HistoryFile>& files, Ipv4 address, uint16_t port, WallTime time) {
-  PortFindings found;
-  for (const HistoryFile& file : files) {
-    if (file.begun <= time + Question::kMargin &&
-        time - Question::kMargin <= file.begun + HistoryFile::kLength)
-      search_file(file, name_of(address, os::PortUse::first_with(port)), time, found);
-  }
-  return found;
-}
 
 PortHistory::PortHistory(os::EventLoop& loop, const std::string& folder, std::chrono::days retention,
                          const Pool& pool, std::function<bool()> may_erase)

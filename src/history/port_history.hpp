@@ -1,22 +1,10 @@
 #pragma once
 
-#include <map>
-
 #include "border/port_blocks.hpp"
-#include "history/files.hpp"
+#include "history/port_search.hpp"
 #include "linux/io/worker.hpp"
 
 namespace tidemesh::shell {
-
-// What a border's files say of one public port, within Question::kMargin of a time.
-struct PortFindings {
-  static constexpr size_t kMostUsers = 64;
-
-  bool recorded = false;  // at that very time, by a clock that was not changed later
-  std::map<Ipv4, std::pair<WallTime, WallTime>> users;
-};
-
-PortFindings search_ports(const std::vector<HistoryFile>& files, Ipv4 address, uint16_t port, WallTime time);
 
 // Records which inner addresses use which of a border's public ports, and never where they connect to.
 class PortHistory {

@@ -37,6 +37,7 @@ endforeach()
 # The history's reader is outside the core, and begins with a file that a daemon wrote.
 set(src ${PROJECT_SOURCE_DIR}/src)
 target_sources(fuzz_history PRIVATE ${src}/history/files.cpp ${src}/history/search.cpp ${src}/history/wall_time.cpp
+  ${src}/history/port_search.cpp
   ${src}/linux/io/log.cpp ${src}/linux/io/room.cpp ${src}/linux/io/system.cpp)
 add_test(NAME fuzz.history_seeds COMMAND ${CMAKE_COMMAND} -E copy_directory
   ${PROJECT_SOURCE_DIR}/tests/system/state_of_0.4.0/history ${corpus}/history)

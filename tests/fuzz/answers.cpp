@@ -4,7 +4,6 @@
 
 #include "admin/inquiries.hpp"
 #include "commands/diagnosis.hpp"
-#include "commands/port_questions.hpp"
 #include "core/sealed.hpp"
 #include "history/daily_totals.hpp"
 
@@ -21,8 +20,6 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     shell::Totals::read(in);
   }
   shell::diagnosed({{"state", "up"}, {"links", Json::array()}}, {data, size}).dump();
-  std::string line;
-  shell::port_lines({}, {}, {{RouterId{1}, Buffer(data, data + size)}})(line);
   shell::DailyTotals totals;
   shell::DailyTotals again;
   totals.merge(seal({data, size}));

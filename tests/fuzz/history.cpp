@@ -4,7 +4,7 @@
 
 #include <cassert>
 
-#include "history/port_history.hpp"
+#include "history/port_search.hpp"
 #include "history/search.hpp"
 
 namespace tidemesh::shell {
