@@ -7,7 +7,7 @@ from typing import Callable, Iterator
 
 import pytest
 
-from rig import Network
+from rig import Network, Node
 from rig.lab import PEER_TIMING, ROUTERS, Run, check_peer_handovers
 from rig.void import faults
 
@@ -17,8 +17,12 @@ Start = Callable[..., Run]
 
 
 @pytest.fixture
-def start(net: Network, tmp_path: Path) -> Iterator[Start]:
-    host = net.node("host")  # on its loopback, no other test can take a port
+def host(net: Network) -> Node:
+    return net.node("host")  # on its loopback, no other test can take a port
+
+
+@pytest.fixture
+def start(host: Node, tmp_path: Path) -> Iterator[Start]:
     runs: list[Run] = []
 
     def start_machine(index: int, *options: str, machines: str = "127.0.0.1:7100,127.0.0.1:7101") -> Run:
@@ -43,6 +47,17 @@ def test_two_machines_make_one_report(start: Start) -> None:
         assert report["other_checks"]["tables_equal"]["checked"] == ROUTERS - 1
         assert report["machines"]["count"] == 2 and report["machines"]["letters"] > 100
         assert not (second.out / "report.json").exists()
+
+
+def test_lost_datagrams_are_made_good(host: Node, start: Start) -> None:
+    host.run("nft", "table ip lossy { chain in { type filter hook input priority 0; "
+             "meta l4proto udp numgen inc mod 23 == 0 drop; }; }")
+    first = start(0)
+    start(1)
+    # A repeated frame is late, so the run may be void. It ends only once every parcel has come.
+    assert first.status() in (0, 3)
+    report = first.report()
+    assert faults(report) == 0 and report["machines"]["datagrams_resent"] > 0
 
 
 def test_a_machine_that_stalls_voids_the_report(start: Start) -> None:
