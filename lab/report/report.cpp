@@ -169,6 +169,14 @@ void write_file(const std::string& path, Write write) {
   if (!out) throw BadInput(fmt::format("cannot write {}: {}", path, std::strerror(errno)));
 }
 
+// Json::flatten() takes time by the square of their number, and a long run has many.
+void list_figures(const Json& json, const std::string& path, std::map<std::string, double>& figures) {
+  if (json.is_number()) figures[path] = json.get<double>();
+  if (!json.is_structured()) return;
+  for (const auto& item : json.items())
+    list_figures(item.value(), path.empty() ? item.key() : path + "." + item.key(), figures);
+}
+
 // A time or a rate, such as dhcp_ms.max, and not a count of them, such as dhcp_ms.samples.
 bool measures_speed(std::string_view figure) {
   // It counts the leases that were granted in time to see their granter die. A lost one breaks lease_saved.
@@ -228,12 +236,7 @@ Json report_of(const Scenario& scenario, const Record& record, const Verdict& ve
 void check_expectations(const Scenario& scenario, const Record& record, Verdict& verdict) {
   if (scenario.expectations.empty()) return;
   std::map<std::string, double> figures;
-  const Json flat = report_of(scenario, record, verdict).flatten();
-  for (const auto& [pointer, value] : flat.items()) {
-    std::string path = pointer.substr(1);
-    std::ranges::replace(path, '/', '.');
-    if (value.is_number()) figures[path] = value.get<double>();
-  }
+  list_figures(report_of(scenario, record, verdict), "", figures);
   for (const auto& [figure, at_least, at_most] : scenario.expectations) {
     ++verdict.tally(Check::expectations).checked;
     const auto miss = [&, &figure = figure](const std::string& how) {
