@@ -109,16 +109,21 @@ void Waits::review() {
   }
 }
 
-// By its latest refusal. After a blackout a connection has hung for longer than any router has seen.
+// By its latest refusal.
 bool Waits::is_hopeless(const Hint& hint) const {
-  if (!hint.refused || !hint.waited) return false;
+  return hint.refused && hint.waited && context_.now - *hint.refused >= informed_at_ &&
+         *hint.waited - *hint.refused >= kPatience;
+}
+
+// Every border that is known has denied it: to its tour, or by its silence.
+bool Waits::was_lost_in_blackout(const Hint& hint) const {
+  if (!hint.ends || hint.exit || !hint.refused || !lists_.came_through_blackout(hint.owner)) return false;
+  const bool v4 = hint.flow.v4();
+  const bool tours_all =
+      lists_.plan_of(hint.owner)->at(v4 ? 1 : 0).borders.size() >= outlook_.borders().all().size();
   const Time refused_at = context_.now - *hint.refused;
-  const Duration waited = *hint.waited - *hint.refused;
-  const bool unclaimed = hint.ends && !hint.exit && waited >= kTimeToClaim &&
-                         lists_.came_through_blackout(hint.owner) &&
-                         refused_at - waited < context_.started + kOwed &&
-                         outlook_.whole_since(hint.flow.v4()) <= refused_at - kTimeToClaim;
-  return refused_at >= informed_at_ && (waited >= kPatience || unclaimed);
+  return refused_at >= informed_at_ && context_.now - hint.waited.value() < context_.started + kOwed &&
+         outlook_.whole_since(v4) <= refused_at - (tours_all ? kTick : kTimeToClaim);
 }
 
 // The kernel refuses a segment whose exit its plan does not name, though that may work.
@@ -147,11 +152,14 @@ bool Waits::judge(Hint hint, Duration since_review) {
     }
   }
   if (hint.refused) hint.waited = hint.waited.value_or(0s);
+  // It has hung for longer than any router has seen. That follows the phone, and no later fault undoes it.
+  const bool backdated = hint.waited < kPatience - kTimeToClaim && was_lost_in_blackout(hint);
+  if (backdated) hint.waited = hint.waited.value() + kPatience - kTimeToClaim;
   if (!hint.ended && (hint.disowned || is_hopeless(hint))) {
     hint.ended = true;
     context_.count("exits.flows_ended");
   }
-  const bool changed = state() != before;
+  const bool changed = backdated || state() != before;
   if (changed) tables_.keep(hint);
   if (!hint.waited || !hint.ends) return hint.waited.has_value();
   // Until then, a connection can do nothing but wait for an exit that translates it.

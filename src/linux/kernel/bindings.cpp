@@ -86,7 +86,9 @@ void Bindings::add(const Binding::Key& key, const TrackedFlow& flow) {
       question.kind != bpf::Question::found) {
     if (flow.protocol == IPPROTO_UDP && flow.ports % 0x10000 == kDns) return;
     const Time now = maps_.now();
-    content.binding = {.born = beat_before(now, now - std::max(last_sweep_, now - kUnknownAge)),
+    // One that was never answered has not worked here, and must not outbid its exit once it does.
+    const Duration age = flow.answered ? now - std::max(last_sweep_, now - kUnknownAge) : 0s;
+    content.binding = {.born = beat_before(now, age),
                        .used = beat_before(now, 0s),
                        .state = state_at(flow.stage),
                        .answered = flow.answered};
