@@ -16,7 +16,8 @@
 A router that has answered must not [renew that lease with no steward](overload-ends-short-leases.md). The model finds a duplicate in 510,000 states without that (`kept_word`), and a beaten lease in 17,000 without the canvass.
 The model no longer lets a router know that it is behind, which had hidden this bug from it.
 
-**What it still rests on.** A router that knows that it is behind does not answer. One could answer while a dead record is held up on the link to it, and its neighbour has not said so. The lease's phone would then have to ask there while the steward is silent.
+**A record that came after the answer.** A router could answer while a dead lease's record was held up on the link to it. It then noted no promise, since it knew of no lease, and later renewed that one with no steward.
+It now notes the promise in any case (`Overload.AndOneWhoseRecordCameOnlyAfterThat`). That was found by reading, and shown only in that unit test.
 
 ## A former owner that is back
 

@@ -26,12 +26,14 @@ void Lapses::add(const Environment& env, const Lapse& lapse) {
   const Rest rest{env.now() + std::min(lapse.rest, kLongestTransit), lapse.phone};
   Rest& known = resting_.try_emplace(lapse.address, rest).first->second;
   if (rest.until > known.until) known = rest;
+  if (known.phone == Mac{}) known.phone = rest.phone;
 }
 
 void Lapses::concede(const Environment& env, Ipv4 address, Mac to) {
   const auto lapse = at(env, address);
-  if (!lapse || lapse->phone == to || !env.keeps(Safeguard::kept_word)) return;
-  add(env, *lapse);
+  if ((lapse ? lapse->phone == to : to == Mac{}) || !env.keeps(Safeguard::kept_word)) return;
+  // The record of a lease that has run out may still be on its way.
+  add(env, lapse.value_or(Lapse{address, {}, kLongestTransit}));
   if (const auto found = resting_.find(address); found != resting_.end()) found->second.conceded = true;
 }
 
@@ -42,7 +44,7 @@ void Lapses::end(const Environment& env, Ipv4 address, Mac phone) {
 std::optional<Lapse> Lapses::at(const Environment& env, Ipv4 address) const {
   if (!env.keeps(Safeguard::long_rest)) return std::nullopt;
   Lapse latest;
-  if (const auto found = resting_.find(address); found != resting_.end())
+  if (const auto found = resting_.find(address); found != resting_.end() && found->second.phone != Mac{})
     latest = {address, found->second.phone, found->second.until - env.now()};
   // The table keeps a record for some seconds after its lease.
   for (const Claim& record : env.claims_at(address)) {

@@ -32,7 +32,7 @@ class Lapses {
  private:
   struct Rest {
     Time until;
-    Mac phone;
+    Mac phone;  // zeros if it was conceded with no lease known
     bool conceded = false;
     auto fields() { return std::tie(until, phone, conceded); }
   };

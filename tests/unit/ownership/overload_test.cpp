@@ -115,5 +115,17 @@ TEST_F(Overload, SoDoesOneThatThisRouterHasCalledOver) {
   EXPECT_THAT(claims, IsEmpty());
 }
 
+TEST_F(Overload, AndOneWhoseRecordCameOnlyAfterThat) {
+  hold(0s, Claim::State::firm);
+  const Claim late = std::exchange(claims, {}).at(0);
+  time = late.until - 1s;
+  rules.on_message(*this, kOther, AskQuiet{1, theirs, {{6, 0, 0, 0, 0, 2}}});
+  time = late.until;
+  rules.lapses.on_spent(*this, late);
+  ask(Kind::init_reboot, theirs);
+  pass(5s);
+  EXPECT_THAT(claims, IsEmpty());
+}
+
 }  // namespace
 }  // namespace tidemesh::ownership
