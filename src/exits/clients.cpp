@@ -13,14 +13,10 @@ constexpr Duration kReviewEvery = 5s;
 
 }  // namespace
 
-Clients::Clients(Context& context, const table::Table& table, mesh::Mesh& mesh, const mesh::Borders& borders,
+Clients::Clients(Context& context, const table::Table& table, mesh::Mesh& mesh, mesh::Borders& borders,
                  Lists& lists)
-    : context_(context),
-      table_(table),
-      mesh_(mesh),
-      borders_(borders),
-      lists_(lists),
-      tables_(context.host.exit_tables()) {
+    : context_(context), table_(table), mesh_(mesh), lists_(lists), tables_(context.host.exit_tables()) {
+  borders.watch([this, &borders] { is_border_ = borders.find(context_.id.hardware()) != nullptr; });
   lists.ask_self = [this](const AskIdle& question) { on_message(context_.id, question); };
 }
 
@@ -30,7 +26,7 @@ bool Clients::is_unlisted(const table::Location& location) const {
 }
 
 void Clients::on_moved(Ipv4 address, const table::Location& location) {
-  if (!is_border()) return;
+  if (!is_border_) return;
   reminders_.erase(address);
   if (is_unlisted(location) && tables_.has_client(address)) remind(address, 0s);
 }
@@ -42,7 +38,7 @@ void Clients::remind(Ipv4 address, Duration delay) {
 }
 
 void Clients::poll() {
-  if (!is_border()) return;
+  if (!is_border_) return;
   const bool all = take_chore(context_.now, review_at_, kReviewEvery);
   for (const Ipv4 address : all ? tables_.clients() : tables_.take_new_clients()) {
     if (context_.settings.pool.leasable(address) && is_unlisted(table_.location(address)))

@@ -10,7 +10,7 @@ class Clients {
  public:
   using Message = std::variant<AskIdle>;
 
-  Clients(Context& context, const table::Table& table, mesh::Mesh& mesh, const mesh::Borders& borders,
+  Clients(Context& context, const table::Table& table, mesh::Mesh& mesh, mesh::Borders& borders,
           Lists& lists);
 
   void on_moved(Ipv4 address, const table::Location& location);
@@ -24,7 +24,6 @@ class Clients {
     Duration pause;
   };
 
-  bool is_border() const { return borders_.find(context_.id.hardware()) != nullptr; }
   bool is_unlisted(const table::Location& location) const;
   void remind(Ipv4 address, Duration delay);
   void send_reminders();
@@ -32,12 +31,12 @@ class Clients {
   Context& context_;
   const table::Table& table_;
   mesh::Mesh& mesh_;
-  const mesh::Borders& borders_;
   Lists& lists_;
   ExitTables& tables_;
   std::map<Ipv4, Reminder> reminders_;  // only of clients, which the kernel's table bounds
   Timer reminding_;
   Time review_at_;
+  bool is_border_ = false;
 };
 
 }  // namespace tidemesh::exits

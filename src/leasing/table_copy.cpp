@@ -119,8 +119,9 @@ bool TableCopy::keeps(Ipv4 address) const {
 }
 
 void TableCopy::on_router_lost() {
-  if (changed_.none() || write_timer_.due() == kNever ||
-      pages_.available(context_.now) < 1 - kPagesOnCredit || file_->state() == TableFile::State::spoilt)
+  // A split calls this for every router beyond it, so the search of the addresses comes last.
+  if (router_lost_ || write_timer_.due() == kNever || pages_.available(context_.now) < 1 - kPagesOnCredit ||
+      file_->state() == TableFile::State::spoilt || changed_.none())
     return;
   router_lost_ = true;
   context_.after(write_timer_, 0s, [this] { write(); });

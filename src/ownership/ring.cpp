@@ -22,9 +22,8 @@ uint32_t Ring::point_of(uint32_t hardware) const { return mix(hardware + 1) % si
 std::span<const Ring::Seat> Ring::seats_of(uint32_t hardware) const {
   const auto place = [](const Seat& seat) { return std::pair(seat.point, seat.id.hardware()); };
   const std::pair wanted(point_of(hardware), hardware);
-  // Clang 14 cannot compile the subrange that equal_range returns.
-  return {std::ranges::lower_bound(seats_, wanted, {}, place),
-          std::ranges::upper_bound(seats_, wanted, {}, place)};
+  const auto first = std::ranges::lower_bound(seats_, wanted, {}, place);
+  return {first, std::find_if(first, seats_.end(), [&](const Seat& seat) { return place(seat) != wanted; })};
 }
 
 void Ring::insert(const Seat& seat) {
@@ -38,13 +37,13 @@ bool Ring::on_route(RouterId id, bool in_reach, Time now) {
   if (find(id).has_value() == in_reach) return false;
   in_reach ? ++reached_ : --reached_;
   if (in_reach) last_came_ = now;
-  const bool back = absent(id.hardware(), now);
+  const std::span seats = seats_of(id.hardware());
+  const bool back = !seats.empty() && seats[0].absent(now);
   // One that has restarted meanwhile introduces itself, and cannot answer yet.
-  const bool ran_on = back && (seats_of(id.hardware())[0].id == id ||
-                               seats_of(id.hardware())[0].id == RouterId::first_of(id.hardware()));
-  const Time came = back || !seated(id.hardware()) ? now : std::min(seats_of(id.hardware())[0].came, now);
-  const auto first = seats_.begin() + (seats_of(id.hardware()).data() - seats_.data());
-  const auto end = first + std::ssize(seats_of(id.hardware()));
+  const bool ran_on = back && (seats[0].id == id || seats[0].id == RouterId::first_of(id.hardware()));
+  const Time came = back || seats.empty() ? now : std::min(seats[0].came, now);
+  const auto first = seats_.begin() + (seats.data() - seats_.data());
+  const auto end = first + std::ssize(seats);
   const auto outdated = [&](const Seat& seat) { return seat.id == id || !seat.in_reach(); };
   const Seat fresh{point_of(id.hardware()), 0h, id, in_reach ? kNever : now, back ? now : Time::min(), came};
   // A split or a merge changes thousands of seats at once, which must not each move all the others.
