@@ -6,3 +6,11 @@ A datagram flow with a hint waits 4 s for an exit that has stopped without a wor
 A router now awaits no border that was already silent as the phone came (`call-returns-to-a-router-that-awaits-its-lost-border`).
 
 The first try awaited none that had *stopped* by then. A call can begin at a border whose daemon has stopped, and it then moved (`call-stays-while-restarts-cut-its-border-off`).
+
+## Still open
+
+| Test | Trace |
+|---|---|
+| `call-with-no-hint-moves-as-its-border-seems-lost` (seed 2000746) | The phone roams as the way to its border fails for a second. The new router has no hint, and takes the call for a new flow after half a second of probes. The old router could send its hint, but a storm would then cost a letter for each roam near the cut. |
+| `one-way-call-goes-back-to-a-border-that-never-carried-it` (seed 2000861) | By its plans, the flow's first datagrams went to a border whose provider was dead, and the rest to another. With no answer at either, the older would win once it is back. The bindings were not read. |
+| `call-begins-by-two-borders-at-a-merge-with-a-duplicate` (seed 2010474) | A call begins as three fragments merge, and its phone shares its address with another. The router hears of the far border 0.1 s before the near one, and the call stays there. It fails on 5 seeds of 30, and is not traced further. |
