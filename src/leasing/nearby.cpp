@@ -47,8 +47,14 @@ std::vector<Claim> Nearby::take() {
   if (context_.now < next_look_) return {};
   std::vector<Claim> leases;
   wanted_ = 0;
-  for (const Anchor anchor : mesh_.nearest(kRouters)) {
-    const std::vector<table::Move> phones = table_.moves_after(anchor, 0);
+  std::vector<table::Table::Tail> routers;
+  for (const Anchor anchor : mesh_.nearest(kRouters)) routers.push_back({anchor});
+  const std::vector<table::Move> all = table_.moves_in(routers);
+  for (auto next = all.begin(); next != all.end();) {
+    const auto first = next;
+    next =
+        std::find_if(first, all.end(), [&](const table::Move& each) { return each.anchor != first->anchor; });
+    const std::span phones(first, next);
     if (wanted_ + phones.size() > kMostPhones) continue;
     wanted_ += phones.size();
     for (const table::Move& phone : phones) {

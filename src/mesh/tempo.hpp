@@ -18,13 +18,13 @@ class Tempo {
 
   Time last() const { return last_; }
 
-  // News has two seconds to cross the district, so a very large or long one waits less at each hop, and only
-  // a short one can let lazy news wait longer.
+  // News has two seconds to cross the district, so a very large or long one waits less at each hop. Lazy news
+  // has five.
   // In a crowd, each batch is missed and asked for by several routers, and has few hops to go.
   void set_district(size_t routers, uint32_t span, size_t neighbours = 0) {
     const double excess = std::max(routers / kManyRouters, span / kLongMetric);
     interval_ = std::chrono::ceil<Duration>(kBatchInterval / std::clamp(excess, 1.0, 2.0));
-    lazy_interval_ = std::chrono::ceil<Duration>(kBatchInterval / std::clamp(excess, 0.5, 2.0));
+    lazy_interval_ = std::chrono::ceil<Duration>(2 * kBatchInterval / std::clamp(excess, 1.0, 4.0));
     if (neighbours > kCrowd) interval_ += (neighbours - kCrowd) * kIntervalPerNeighbour;
   }
 

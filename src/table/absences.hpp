@@ -26,6 +26,10 @@ class Absences {
   }
   void forget(Anchor anchor) { grown_to(by_anchor_, anchor) = {}; }
 
+  bool in_reach(Anchor anchor) const {
+    return anchor < by_anchor_.size() && by_anchor_[anchor].over != kUnheardOf &&
+           by_anchor_[anchor].over != kOpen;
+  }
   // 0 for a router that has never been within reach.
   std::optional<Stamp> since(Anchor anchor) const {
     if (anchor >= by_anchor_.size() || by_anchor_[anchor].over <= clock_.now()) return std::nullopt;

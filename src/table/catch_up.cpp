@@ -21,6 +21,7 @@ constexpr Duration kComparisonInterval = 2s;
 constexpr Duration kServingGap = 170ms;
 
 constexpr size_t kMaxRunRecords = 400;
+constexpr size_t kMaxGathered = kMaxAnswerMessages * kMaxRunRecords;
 
 // The latest answers count for most, in the guess at how much of a gap still stands.
 constexpr double kFading = 0.9;
@@ -62,36 +63,27 @@ bool CatchUp::wants_brief(LogId log) const {
 
 // A request must not name more logs than its answer can hold, or the rest wait while other links are idle.
 size_t CatchUp::expected_bytes(NeighbourId neighbour, LogId log) const {
-  const Mark gap = flood_.heard(neighbour, log) - flood_.wanted_from(neighbour, log);
+  const Mark gap = flood_.heard(neighbour, log) - table_.mark(log);
   const auto [records, marks] = answered_[log.lane];
   return 4 + gap * records / marks * (log.lane == kLocations || wants_brief(log) ? 3 : 9);
 }
 
-uint32_t CatchUp::sum_of_locations(Anchor origin, Mark to) const {
-  uint32_t sum = 0;
-  for (const Move& move : table_.moves_after(origin, 0)) sum += move.seq <= to ? mix(move.seq) : 0;
-  return sum;
+void CatchUp::sum_up(std::vector<Compare::Item>& items) const {
+  std::vector<Table::Tail> tails;
+  for (Compare::Item& item : items) {
+    tails.push_back({item.origin});
+    item.sum = 0;
+  }
+  auto item = items.begin();
+  for (const Move& move : table_.moves_in(tails)) {
+    while (item->origin != move.anchor) ++item;
+    if (move.seq <= item->to) item->sum += mix(uint64_t{move.version} << 32 | move.address.value);
+  }
 }
 
-Sum CatchUp::sum_for(NeighbourId neighbour, Anchor origin) const {
-  const LogId log{origin, kLocations};
-  const Mark to = std::min(table_.mark(log), flood_.heard(neighbour, log));
-  return {to, sum_of_locations(origin, to)};
-}
-
-bool CatchUp::matches(Anchor origin, Sum sum) const {
-  return sum.to <= table_.mark({origin, kLocations}) && sum.value == sum_of_locations(origin, sum.to);
-}
-
-void CatchUp::send_agreed(NeighbourId neighbour, const Agreed& agreed) {
-  if (!agreed.items.empty()) mesh_.send_bulk(neighbour, encode(agreed));
-}
-
-// Host routes are down while they are rechecked, and the neighbour nearly always has the very same ones.
 Pull::Item CatchUp::item_for(NeighbourId neighbour, LogId log) const {
-  const Mark from = flood_.wanted_from(neighbour, log);
-  return {mesh_.theirs(neighbour, log.origin).value_or(kMaxAnchors), log.lane, wants_brief(log), from,
-          from < table_.mark(log) ? std::optional(sum_for(neighbour, log.origin)) : std::nullopt};
+  return {mesh_.theirs(neighbour, log.origin).value_or(kMaxAnchors), log.lane, wants_brief(log),
+          table_.mark(log)};
 }
 
 void CatchUp::compare(NeighbourId neighbour, Anchor origin) {
@@ -99,13 +91,13 @@ void CatchUp::compare(NeighbourId neighbour, Anchor origin) {
   if (flood_.heard(neighbour, log) >= table_.mark(log)) to_compare_[neighbour].insert(origin);
 }
 
-// Its locations then forward nothing, so any neighbour may give them.
 bool CatchUp::is_absent(Anchor origin) const {
   return origin != kSelf && !flood_.next_hop(origin) && table_.mark({origin, kLocations}) > 0;
 }
 
-// A merge that breaks off leaves marks that cover skipped locations, whose successors never came. No later
-// pull asks for those, and their router cannot repeat them while it is away.
+// A merge that breaks off leaves marks that cover skipped locations, whose successors never came. So do
+// local ones whose router is lost. No later pull asks for those, and their router cannot repeat them while it
+// is away.
 void CatchUp::compare_absent() {
   const auto& neighbours = flood_.neighbours();
   if (behind_ > 0 || neighbours.empty()) return;
@@ -127,9 +119,11 @@ Time CatchUp::poll_comparing() {
       Compare compare;
       while (compare.items.size() < kMaxRequestLogs && !origins.empty()) {
         const Anchor origin = origins.extract(origins.begin()).value();
-        compare.items.push_back(
-            {mesh_.theirs(neighbour, origin).value_or(kMaxAnchors), sum_for(neighbour, origin)});
+        compare.items.push_back({origin, table_.mark({origin, kLocations})});
       }
+      sum_up(compare.items);
+      for (Compare::Item& item : compare.items)
+        item.origin = mesh_.theirs(neighbour, item.origin).value_or(kMaxAnchors);
       mesh_.send_bulk(neighbour, encode(compare));
     }
     if (!origins.empty()) next = std::min(next, mesh_.bulk_ready_at(neighbour));
@@ -140,25 +134,19 @@ Time CatchUp::poll_comparing() {
 
 void CatchUp::on_message(NeighbourId neighbour, const Compare& compare) {
   if (compare.items.size() > kMaxRequestLogs) return context_.count("malformed_messages");
-  Agreed agreed;
+  if (behind_ > 0) return;
+  std::vector<Compare::Item> own = compare.items;
+  sum_up(own);
   Pull again;
-  for (const auto& [origin, sum] : compare.items) {
-    if (matches(origin, sum)) {
-      agreed.items.push_back({origin, sum.to});
-    } else if (const auto theirs = is_absent(origin) ? mesh_.theirs(neighbour, origin) : std::nullopt) {
-      again.items.push_back({*theirs, kLocations});
-    }
+  for (size_t i = 0; i < own.size(); ++i) {
+    const auto [origin, to, sum] = own[i];
+    if (!is_absent(origin) || (to <= table_.mark({origin, kLocations}) && sum == compare.items[i].sum))
+      continue;
+    if (const auto theirs = mesh_.theirs(neighbour, origin)) again.items.push_back({*theirs, kLocations});
   }
-  send_agreed(neighbour, agreed);
-  if (again.items.empty() || behind_ > 0) return;
+  if (again.items.empty()) return;
   again.number = next_number_++;
   mesh_.send_bulk(neighbour, encode(again));
-}
-
-void CatchUp::on_message(NeighbourId neighbour, const Agreed& agreed) {
-  for (const auto& [theirs, to] : agreed.items) {
-    if (const auto origin = mesh_.ours(neighbour, theirs)) flood_.on_agreed(neighbour, *origin, to);
-  }
 }
 
 void CatchUp::drop_satisfied() {
@@ -182,9 +170,7 @@ bool CatchUp::ask(NeighbourId neighbour) {
   }
   Request request{.number = next_number_};
   size_t bytes = 0;
-  // Only the next hop can give locations. A router that starts needs everything, and keeps all its links busy
-  // to the end by taking those first.
-  for (const Lane lane : starting_ ? std::array{kLocations, kGrants, kRenewals} : kLanes) {
+  for (const Lane lane : kLanes) {
     std::erase_if(wanted_[lane], [&](LogId log) {
       if (bytes >= kRequestBytes || request.logs.size() == kMaxRequestLogs) return false;
       if (!flood_.offers(neighbour, log)) return false;
@@ -271,7 +257,6 @@ Time CatchUp::poll_asking() {
   if (std::exchange(worth_asking_, false) || ask_again_at_ <= context_.now) {
     ask_again_at_ = kNever;
     drop_satisfied();
-    starting_ = starting_ && (behind_ > 0 || flood_.joining() || context_.now < context_.started + 1s);
     // One request to each in turn, the least busy first, spreads a large catch-up over all the links. One
     // that has not been answering is asked last, or it would be given the same logs again.
     std::vector<NeighbourId> turns = behind_ > 0 ? flood_.neighbours() : std::vector<NeighbourId>();
@@ -293,14 +278,11 @@ Time CatchUp::poll_asking() {
 void CatchUp::on_message(NeighbourId neighbour, const Pull& pull) {
   if (pull.items.size() > kMaxRequestLogs) return context_.count("malformed_messages");
   Order order{.number = pull.number};
-  Agreed agreed;
   for (const Pull::Item& item : pull.items) {
-    if (item.lane >= kLanes.size()) continue;
-    const bool same = item.sum && matches(item.origin, *item.sum);
-    if (same) agreed.items.push_back({item.origin, item.sum->to});
-    order.items.push_back({{item.origin, item.lane}, item.brief, same ? item.sum->to : item.from});
+    const LogId log{item.origin, item.lane};
+    if (item.lane < kLanes.size() && std::ranges::count(order.items, log, &Item::log) == 0)
+      order.items.push_back({log, item.brief, item.from});
   }
-  send_agreed(neighbour, agreed);
   Serving& serving = serving_[neighbour];
   // A log is asked for twice only if the asker has given up all its earlier requests. To answer both would
   // send the same records twice, over a link that was too slow already.
@@ -310,6 +292,36 @@ void CatchUp::on_message(NeighbourId neighbour, const Pull& pull) {
   std::erase_if(serving.orders, [&](const Order& old) { return std::ranges::any_of(old.items, repeated); });
   if (serving.orders.size() == kWindow) serving.orders.pop_front();
   serving.orders.push_back(std::move(order));
+}
+
+// One look through the table serves all the order's logs of locations, as far as one answer goes.
+void CatchUp::gather(Order& order) const {
+  std::vector<Table::Tail> tails;
+  for (const Item& item : order.items) {
+    if (item.log.lane == kLocations) tails.push_back({item.log.origin, item.from});
+  }
+  const std::vector<Move> moves = table_.moves_in(tails, kMaxGathered);
+  auto next = moves.begin();
+  for (Item& item : order.items) {
+    if (item.log.lane != kLocations) continue;
+    const auto end =
+        std::find_if(next, moves.end(), [&](const Move& move) { return move.anchor != item.log.origin; });
+    item.moves.assign(std::exchange(next, end), end);
+    item.to = table_.mark(item.log);
+    if (next != moves.end() || moves.size() < kMaxGathered) continue;
+    item.to = std::min(item.to, moves.back().seq);
+    return;
+  }
+}
+
+void CatchUp::read_first(Order& order) {
+  const Item& item = order.items.front();
+  if (item.log.lane != kLocations) return table_.read(item.log, item.from, kMaxRunRecords, run_);
+  if (item.from >= item.to) {
+    if (table_.read_recent(item.log.origin, item.from, kMaxRunRecords, run_)) return;
+    gather(order);
+  }
+  run_.assign(item.from, item.to, item.moves, kMaxRunRecords);
 }
 
 void CatchUp::serve(NeighbourId neighbour, Serving& serving) {
@@ -323,7 +335,7 @@ void CatchUp::serve(NeighbourId neighbour, Serving& serving) {
       order.items.pop_front();
       continue;
     }
-    table_.read(item.log, item.from, kMaxRunRecords, run_);
+    read_first(order);
     const auto reached =
         writer.write(item.log.origin, run_, {.shared = item.brief ? &table_.claims() : nullptr});
     item.from = reached.value_or(item.from);

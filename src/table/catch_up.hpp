@@ -19,15 +19,14 @@ class CatchUp {
   void on_offers_changed() { worth_asking_ = true; }
   // Also when it is paused.
   void on_session_closed(NeighbourId neighbour);
-  // Asks whether the neighbour has the same locations of that router, if it does not vouch for them.
+  // Has the neighbour check that it has the same locations of that router.
   void compare(NeighbourId neighbour, Anchor origin);
   Time poll();
 
-  using Message = std::variant<Pull, Pulled, Compare, Agreed>;
+  using Message = std::variant<Pull, Pulled, Compare>;
   void on_message(NeighbourId neighbour, const Pull& pull);
   void on_message(NeighbourId neighbour, const Pulled& pulled);
   void on_message(NeighbourId neighbour, const Compare& compare);
-  void on_message(NeighbourId neighbour, const Agreed& agreed);
 
   size_t behind() const { return behind_; }
 
@@ -47,6 +46,9 @@ class CatchUp {
     LogId log;
     bool brief = false;
     Mark from = 0;
+    // Of a log of locations, once the table has been searched: those up to `to`.
+    std::vector<Move> moves;
+    Mark to = 0;
   };
   struct Order {
     uint8_t number = 0;
@@ -70,15 +72,14 @@ class CatchUp {
   bool offered(LogId log) const;
   bool wants_brief(LogId log) const;
   size_t expected_bytes(NeighbourId neighbour, LogId log) const;
-  uint32_t sum_of_locations(Anchor origin, Mark to) const;
-  Sum sum_for(NeighbourId neighbour, Anchor origin) const;
-  bool matches(Anchor origin, Sum sum) const;
-  void send_agreed(NeighbourId neighbour, const Agreed& agreed);
+  void sum_up(std::vector<Compare::Item>& items) const;
   void drop_satisfied();
   Pull::Item item_for(NeighbourId neighbour, LogId log) const;
   Time deadline(NeighbourId neighbour, const Asking& asking) const;
   bool ask(NeighbourId neighbour);
   void finish(Asking& asking, size_t requests);
+  void gather(Order& order) const;
+  void read_first(Order& order);
   void serve(NeighbourId neighbour, Serving& serving);
   void take(NeighbourId neighbour, const Pulled& pulled);
   void take_oldest();
@@ -101,7 +102,6 @@ class CatchUp {
   std::deque<Waiting> waiting_;  // at most kMaxWaitingAnswers
   bool took_answer_ = false;     // in this turn
   size_t behind_ = 0;
-  bool starting_ = true;
   bool worth_asking_ = false;
   Time ask_again_at_ = kNever;  // when the budget has room
   uint8_t next_number_ = 0;

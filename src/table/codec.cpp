@@ -4,6 +4,21 @@
 
 namespace tidemesh::table {
 
+void Run::assign(Mark after, Mark end, std::span<const Move> moves, size_t limit) {
+  lane = kLocations;
+  from = after;
+  to = std::max(after, end);
+  records.clear();
+  for (auto move = std::ranges::upper_bound(moves, after, {}, &Move::seq);
+       move != moves.end() && move->seq <= to; ++move) {
+    if (records.size() == limit) {
+      to = move->seq - 1;
+    } else {
+      records.push_back(Record::of(*move));
+    }
+  }
+}
+
 Codec::Codec(const Pool& pool, Time now, Reading reading)
     : pool_(pool),
       now_(now),
@@ -52,6 +67,23 @@ Claim Codec::read_claim(Reader& in) const {
   const Claim claim = reader.read_claim();
   reader.finish(in);
   return claim;
+}
+
+void Codec::write_move(Writer& out, const Move& move) const {
+  write_address(out, move.address);
+  write_stamp(out, move.version);
+  out.varint(move.seq).varint(move.phone << kWalkedBits | move.walked).long_varint(move.exits.bits());
+}
+
+Move Codec::read_move(Reader& in) const {
+  constexpr int kExitsBits = ExitList::kMost * ExitList::kNameBits;
+  Move move{.address = read_address(in), .version = read_stamp(in), .seq = in.varint()};
+  const uint32_t whose = in.varint();
+  move.phone = whose >> kWalkedBits;
+  move.walked = whose % (1 << kWalkedBits);
+  move.exits = ExitList(in.long_varint((kExitsBits + 6) / 7));
+  if (whose >> kWalkedBits >> kPhoneTagBits != 0 || move.exits.size() > ExitList::kMost) in.fail();
+  return move;
 }
 
 void Codec::write_run(Writer& out, const Run& run, size_t room) const {

@@ -8,7 +8,7 @@
 
 namespace tidemesh::table {
 
-// A stretch (from, to] of one log. Records that it leaves out have been superseded.
+// A stretch (from, to] of one log. Records that it leaves out have been superseded, or are local.
 struct Run {
   struct Record {
     Mark seq = 0;
@@ -17,19 +17,22 @@ struct Run {
     PhoneTag phone = kFirmHolder;  // likewise
     Claim claim;                   // in the other two
     ExitList exits;                // of a location
+    Walked walked = kFlooded;      // likewise
+
+    static Record of(const Move& move) {
+      return {move.seq, move.address, move.version, move.phone, {}, move.exits, move.walked};
+    }
+    Move move(Anchor origin) const { return {address, version, origin, seq, phone, exits, walked}; }
   };
 
   Lane lane = kGrants;
   Mark from = 0;  // equal to `to` when the sender only says how far it has got
   Mark to = 0;
   std::vector<Record> records;
-  bool vouched = false;  // with a bare mark: see Vouching
 
-  // `mark` must be within the stretch.
-  bool skips_after(Mark mark) const {
-    return std::cmp_not_equal(to - mark,
-                              records.end() - std::ranges::upper_bound(records, mark, {}, &Record::seq));
-  }
+  // Becomes the stretch (after, end] of a log of locations, or its first `limit` records. `moves` are in
+  // order.
+  void assign(Mark after, Mark end, std::span<const Move> moves, size_t limit);
 };
 
 // The wire form of records. A message starts with its sender's clock, and stamps are relative to that.
@@ -53,6 +56,9 @@ class Codec {
   Stamp read_stamp(Reader& in) const;
   void write_claim(Writer& out, const Claim& claim) const;
   Claim read_claim(Reader& in) const;
+  // All but its anchor.
+  void write_move(Writer& out, const Move& move) const;
+  Move read_move(Reader& in) const;
   // One run, or as much of it as fits `room`, which must hold a record.
   void write_run(Writer& out, const Run& run, size_t room) const;
   void read_run(Reader& in, Run& run) const;

@@ -5,19 +5,16 @@
 #include "babel/per_neighbour.hpp"
 #include "mesh/anchor_set.hpp"
 #include "table/heard.hpp"
+#include "table/local_roams.hpp"
 #include "table/runs.hpp"
 #include "table/table.hpp"
 #include "table/usurpers.hpp"
-#include "table/vouching.hpp"
 
 namespace tidemesh::table {
 
 using mesh::NeighbourId;
 
 // Passes each log on to the neighbours as it grows, and keeps track of how far they have got.
-//
-// Claims are taken from any neighbour. Locations are taken only from the next hop toward their router,
-// so versions never fall along a packet's path, and host routes cannot loop.
 class Flood {
  public:
   // Told of a log that a usable neighbour has more of. `small` marks a gap that opened just now.
@@ -38,7 +35,7 @@ class Flood {
   void read_row(NeighbourId neighbour, Anchor anchor, Reader& in);
   void on_row_withdrawn(NeighbourId neighbour, Anchor anchor);
 
-  void on_published(Lane lane) { queue({kSelf, lane}); }
+  void on_published(Lane lane);
   // The word waits until the neighbours have been sent every mark that it speaks for.
   void say(Word word);
   void take_back_word();
@@ -51,6 +48,8 @@ class Flood {
   void read_batch(NeighbourId neighbour, Reader& in, Duration age);
   // False if the run was of no use, or may not be taken from that neighbour.
   bool take(NeighbourId neighbour, Anchor origin, const Run& run);
+  // A location that comes by itself. False if the table has neither that nor a later one.
+  bool take_early(NeighbourId neighbour, const Move& move);
   void take_pulled(NeighbourId neighbour, Anchor origin, const Run& run);
 
   const std::vector<NeighbourId>& neighbours() const { return open_; }
@@ -74,32 +73,22 @@ class Flood {
   // For routers that have begun to flood their disks, and whose end marks have not come. They may have died.
   Time disks_awaited_until() const;
   Mark heard(NeighbourId neighbour, LogId log) const { return heard_[neighbour].mark(log); }
-  Mark vouched(NeighbourId neighbour, Anchor origin) const { return heard_[neighbour].vouched(origin); }
   Mark streamed(NeighbourId neighbour, LogId log) const { return heard_[neighbour].streamed(log); }
-  // The neighbour has every location that is in force here, up to `mark`.
-  void on_agreed(NeighbourId neighbour, Anchor origin, Mark mark) { heard_[neighbour].vouch(origin, mark); }
   void on_conceded(Ipv4 address, Stamp version) { usurpers_.on_conceded(address, version); }
-  // Where a pull from that neighbour would start.
-  Mark wanted_from(NeighbourId neighbour, LogId log) const;
   // Whether that neighbour has something of the log that is wanted, and may be the source of it.
   bool offers(NeighbourId neighbour, LogId log) const;
-
-  // Has the next hop show which locations it has up to `mark`, as far as it does not vouch for them. Each
-  // call replaces the last for that anchor, and 0 asks for nothing.
-  void recheck(Anchor origin, Mark mark);
-  // The numbers of those that it has shown since the last call, in order.
-  std::vector<Mark> take_shown(Anchor origin);
 
  private:
   static constexpr std::array kClaimsFirst{kGrants, kRenewals, kLocations};
 
   struct Progress {
     Marks sent{};
+    Mark withheld = 0;  // up to here, the locations that have not been sent are all local
     std::array<bool, kLanes.size()> mark_only{};
-    bool healed = false;  // and the neighbours are still to be told, by a bare mark
   };
 
-  // A run of a batch that may be taken from its sender. Its head has this router's anchor, and a true `from`.
+  // A run of a batch that reaches beyond its log's mark. Its head has this router's anchor, and a true
+  // `from`.
   struct Offered {
     const RunHead* head;
     size_t first;  // of its records
@@ -108,22 +97,15 @@ class Flood {
     mesh::AnchorSet origins;
     Anchor resume = kSelf;
   };
-  struct Recheck {
-    Mark from = 0;
-    Mark to = 0;
-    std::vector<Mark> shown;
-  };
 
-  bool usable(NeighbourId neighbour, LogId log) const;
+  bool usable(LogId log) const;
   void translate(NeighbourId neighbour, Runs& runs) const;
   void prefetch(const Runs& runs, std::span<const Offered> offered) const;
-  void take(NeighbourId neighbour, const Runs& runs, const Offered& offered);
-  void note_shown(NeighbourId neighbour, Anchor origin, const Run& run);
+  void take(NeighbourId neighbour, Runs& runs, const Offered& offered);
   void queue(LogId log);
   void say_once_all_is_sent();
-  bool first_of_its_lease(Ipv4 address, Location before) const;
   void prefetch(Lane lane, std::span<const Anchor> origins) const;
-  bool write_run(RunWriter& writer, LogId log, bool records);
+  bool prepare_run(LogId log);
   bool write_log(RunWriter& writer, LogId log);
   bool write_lane(RunWriter& writer, Lane lane);
 
@@ -138,13 +120,13 @@ class Flood {
   std::vector<Progress> progress_;                     // by anchor
   std::array<Queue, kLanes.size()> queues_;
   std::array<Lane, kLanes.size()> order_ = kClaimsFirst;  // in the next batch
-  Vouching vouching_;
+  LocalRoams local_roams_;
   Usurpers usurpers_;
-  std::map<Anchor, Recheck> rechecks_;
   std::map<Anchor, Time> unfinished_disks_;  // and when each log last grew
   std::optional<Word> to_say_;
   uint32_t reach_changes_ = 0;
   bool urgent_ = false;
+  bool awaited_ = false;  // some of the news has a deadline of 2 s, or is part of a merge
   Run run_;
 };
 

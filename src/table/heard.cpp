@@ -2,23 +2,17 @@
 
 namespace tidemesh::table {
 
-void Heard::Positions::note(Lane lane, const Stretch& stretch) {
-  marks[lane] = std::max(marks[lane], stretch.to);
-  if (lane == kLocations && (stretch.vouched || (stretch.whole && stretch.from <= vouched)))
-    vouched = std::max(vouched, stretch.to);
-}
-
 Heard::Positions Heard::load(Anchor origin) const {
   if (!plain(origin)) return unusual_.at(origin);
   Marks marks;
   for (const Lane lane : kLanes) marks[lane] = plain_mark({origin, lane});
-  return {marks, marks, marks[kLocations]};
+  return {marks, marks};
 }
 
 void Heard::store(Anchor origin, const Positions& positions) {
-  const auto& [marks, streamed, vouched] = positions;
+  const auto& [marks, streamed] = positions;
   uint64_t& word = grown_to(words_, origin);
-  if (streamed != marks || vouched != marks[kLocations] || std::ranges::max(marks) > kLargestPlain) {
+  if (streamed != marks || std::ranges::max(marks) > kLargestPlain) {
     word = kUnusual;
     unusual_[origin] = positions;
     return;
@@ -30,23 +24,17 @@ void Heard::store(Anchor origin, const Positions& positions) {
   for (const Lane lane : kLanes) word |= uint64_t{marks[lane]} << kMarkBits * lane;
 }
 
-void Heard::note(LogId log, const Stretch& stretch) {
+void Heard::note(LogId log, Mark mark) {
   Positions positions = load(log.origin);
-  positions.note(log.lane, stretch);
+  positions.marks[log.lane] = std::max(positions.marks[log.lane], mark);
   store(log.origin, positions);
 }
 
-void Heard::note_unusual(LogId log, const Stretch& stretch) {
+void Heard::note_unusual(LogId log, Mark mark) {
   Positions positions = load(log.origin);
-  positions.streamed[log.lane] = stretch.to;
-  positions.note(log.lane, stretch);
+  positions.streamed[log.lane] = mark;
+  positions.marks[log.lane] = std::max(positions.marks[log.lane], mark);
   store(log.origin, positions);
-}
-
-void Heard::vouch(Anchor origin, Mark mark) {
-  Positions positions = load(origin);
-  positions.vouched = std::max(positions.vouched, mark);
-  store(origin, positions);
 }
 
 void Heard::forget(Anchor origin) {

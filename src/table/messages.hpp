@@ -7,22 +7,14 @@
 // of the router that is asked, which is the one that answers.
 namespace tidemesh::table {
 
-// Over the numbers of the locations that are in force, up to a mark.
-struct Sum {
-  Mark to = 0;
-  uint32_t value = 0;
-  auto fields() { return std::tie(to, value); }
-};
-
 struct Pull {
   struct Item {
-    static constexpr size_t kMaxSize = 21;
+    static constexpr size_t kMaxSize = 11;
     Anchor origin = 0;
     Lane lane = kGrants;
     bool brief = false;
     Mark from = 0;
-    std::optional<Sum> sum;  // nothing up to its mark is wanted, if it matches
-    auto fields() { return std::tie(origin, lane, brief, from, sum); }
+    auto fields() { return std::tie(origin, lane, brief, from); }
   };
   static constexpr Topic kTopic = Topic::pull;
   uint8_t number = 0;
@@ -42,21 +34,11 @@ struct Pulled {
 struct Compare {
   struct Item {
     Anchor origin = 0;
-    Sum sum;
-    auto fields() { return std::tie(origin, sum); }
+    Mark to = 0;
+    uint32_t sum = 0;  // over the locations that are in force, up to there
+    auto fields() { return std::tie(origin, to, sum); }
   };
   static constexpr Topic kTopic = Topic::compare;
-  std::vector<Item> items;
-  auto fields() { return std::tie(items); }
-};
-
-struct Agreed {
-  struct Item {
-    Anchor origin = 0;
-    Mark to = 0;
-    auto fields() { return std::tie(origin, to); }
-  };
-  static constexpr Topic kTopic = Topic::agreed;
   std::vector<Item> items;
   auto fields() { return std::tie(items); }
 };

@@ -10,8 +10,9 @@ namespace tidemesh::table {
 
 // A sparse array of rows, each a struct of uint32_t. Neighbouring rows are much alike, so a group of places
 // stores a base for each field, and each row only its distance from that, in as few bits as the group needs.
-// Any row fits, and none takes more than its own size.
-template <typename Row>
+// Any row fits, and none takes more than its own size. The first `kGrowing` fields only rise, and get room
+// for that.
+template <typename Row, size_t kGrowing = 0>
 class PackedRows {
  public:
   explicit PackedRows(uint32_t places) : places_(places) {}
@@ -27,14 +28,14 @@ class PackedRows {
     if (groups_.empty()) groups_.resize((places_ + kGroupSize - 1) / kGroupSize);
     Group& group = groups_[place / kGroupSize];
     const auto fields = std::bit_cast<Fields>(row);
-    if (group.size == 0 || !group.layout().fits(fields)) group.lay_out_for(fields);
+    if (group.size == 0 || !group.layout.fits(fields)) group.lay_out_for(fields);
     const size_t rank = group.rank(place);
     if (!group.has(place)) {
       if (group.size == group.room) group.reallocate(group.size + kStep);
       std::copy_backward(group.row(rank), group.row(group.size), group.row(group.size + 1));
       group.toggle(place);
     }
-    group.layout().write(fields, group.row(rank));
+    group.layout.write(fields, group.row(rank));
   }
 
   void erase(uint32_t place) {
@@ -59,12 +60,30 @@ class PackedRows {
     }
   }
 
+  // The same for all rows whose field `kField` passes `test`. It is several times quicker for the others.
+  template <size_t kField, typename Test, typename Visit>
+  void for_each_with(Test test, Visit visit) const {
+    for (size_t number = 0; number < groups_.size(); ++number) {
+      if (number + kAhead < groups_.size()) prefetch_memory(groups_[number + kAhead].rows.get());
+      const Group& group = groups_[number];
+      const size_t bit =
+          std::accumulate(group.layout.widths.begin(), group.layout.widths.begin() + kField, 0);
+      const uint8_t* row = group.row(0);
+      for (size_t part = 0; part < group.present.size(); ++part) {
+        for (uint64_t left = group.present[part]; left != 0; left &= left - 1, row += group.stride) {
+          if (!test(group.layout.read(row, kField, bit))) continue;
+          visit(number * kGroupSize + part * 64 + std::countr_zero(left),
+                std::bit_cast<Row>(group.layout.read(row)));
+        }
+      }
+    }
+  }
+
   void prefetch(uint32_t place, Depth depth) const {
     const Group* group = group_of(place);
     if (group == nullptr) return;
     if (depth == Depth::group) return prefetch_object(*group);
     if (group->size == 0) return;
-    prefetch_object(group->layout());
     const uint8_t* row = group->row(group->rank(place));
     prefetch_memory(row);
     if (group->has(place)) prefetch_memory(row + group->stride + kOverrun - 1);
@@ -72,15 +91,17 @@ class PackedRows {
 
  private:
   static constexpr uint32_t kGroupSize = 128;
-  static constexpr size_t kStep = 4;  // rows by which a group grows
+  static constexpr size_t kStep = 4;     // rows by which a group grows
+  static constexpr size_t kAhead = 4;    // groups
+  static constexpr int kRoomToGrow = 2;  // bits
   static constexpr size_t kFields = sizeof(Row) / sizeof(uint32_t);
   static constexpr size_t kOverrun = sizeof(uint64_t);  // a field is read with one load
   using Fields = std::array<uint32_t, kFields>;
 
   // Sums and differences wrap round.
   struct Layout {
-    Fields bases;
-    std::array<uint8_t, kFields> widths;
+    Fields bases{};
+    std::array<uint8_t, kFields> widths{};
 
     bool fits(const Fields& fields) const {
       uint64_t excess = 0;
@@ -88,14 +109,15 @@ class PackedRows {
       for (size_t i = 0; i < kFields; ++i) excess |= uint64_t{fields[i] - bases[i]} >> widths[i];
       return excess == 0;
     }
+    uint32_t read(const uint8_t* row, size_t field, size_t bit) const {
+      uint64_t word = 0;
+      std::memcpy(&word, row + bit / 8, sizeof word);
+      return bases[field] + (little_endian(word) >> bit % 8 & ((uint64_t{1} << widths[field]) - 1));
+    }
     Fields read(const uint8_t* row) const {
       Fields fields;
 #pragma GCC unroll 16
-      for (size_t i = 0, bit = 0; i < kFields; bit += widths[i++]) {
-        uint64_t word = 0;
-        std::memcpy(&word, row + bit / 8, sizeof word);
-        fields[i] = bases[i] + (little_endian(word) >> bit % 8 & ((uint64_t{1} << widths[i]) - 1));
-      }
+      for (size_t i = 0, bit = 0; i < kFields; bit += widths[i++]) fields[i] = read(row, i, bit);
       return fields;
     }
     void write(const Fields& fields, uint8_t* row) const {
@@ -113,9 +135,11 @@ class PackedRows {
     }
   };
 
-  struct Group {
+  // With up to seven fields it is one cache line, and a look-up reads only that and the row.
+  struct alignas(sizeof(Layout) <= 36 ? 64 : 8) Group {
     std::array<uint64_t, 2> present{};
-    std::unique_ptr<uint8_t[]> block;  // the layout, and then the rows
+    std::unique_ptr<uint8_t[]> rows;
+    Layout layout;
     uint8_t in_first_half = 0;
     uint8_t size = 0;
     uint8_t room = 0;
@@ -131,20 +155,17 @@ class PackedRows {
       size += change;
       if (half(place) == 0) in_first_half += change;
     }
-    const Layout& layout() const { return *reinterpret_cast<const Layout*>(block.get()); }
-    uint8_t* row(size_t rank) const { return block.get() + sizeof(Layout) + rank * stride; }
-    Fields read(size_t rank) const { return layout().read(row(rank)); }
+    uint8_t* row(size_t rank) const { return rows.get() + rank * stride; }
+    Fields read(size_t rank) const { return layout.read(row(rank)); }
 
-    // Returns the block that it had.
-    std::unique_ptr<uint8_t[]> allocate(const Layout& layout, size_t rows) {
-      auto fresh = std::make_unique<uint8_t[]>(sizeof(Layout) + rows * stride + kOverrun);
-      new (fresh.get()) Layout(layout);
-      room = rows;
-      return std::exchange(block, std::move(fresh));
+    // Returns the rows that it had.
+    std::unique_ptr<uint8_t[]> allocate(size_t count) {
+      room = count;
+      return std::exchange(rows, std::make_unique<uint8_t[]>(count * stride + kOverrun));
     }
-    void reallocate(size_t rows) {
-      const auto old = allocate(layout(), rows);
-      std::copy_n(&old[sizeof(Layout)], size * stride, row(0));
+    void reallocate(size_t count) {
+      const auto old = allocate(count);
+      std::copy_n(old.get(), size * stride, row(0));
     }
     // The narrowest for these rows and one more.
     Layout layout_with(const Fields& added) const {
@@ -157,24 +178,24 @@ class PackedRows {
           most[i] = std::max(most[i], static_cast<int32_t>(fields[i] - added[i]));
         }
       }
-      Layout layout;
+      Layout fitted;
       for (size_t i = 0; i < kFields; ++i) {
         const uint32_t range = int64_t{most[i]} - least[i];
-        layout.widths[i] = std::bit_width(range);
+        fitted.widths[i] = std::min<int>(std::bit_width(range) + (i < kGrowing ? kRoomToGrow : 0), 32);
         const uint32_t lowest = added[i] + least[i];
-        const uint32_t mask = (uint64_t{1} << layout.widths[i]) - 1;
+        const uint32_t mask = (uint64_t{1} << fitted.widths[i]) - 1;
         const uint32_t spare = mask - range;
         // A round base suits a field of random bits for good. Failing that, each end gets half of the spare.
-        layout.bases[i] = lowest - ((lowest & mask) <= spare ? lowest & mask : spare / 2);
+        const uint32_t below = (lowest & mask) <= spare ? lowest & mask : spare / 2;
+        fitted.bases[i] = lowest - (i < kGrowing ? std::min(lowest, spare / 8) : below);
       }
-      return layout;
+      return fitted;
     }
     [[gnu::noinline]] void lay_out_for(const Fields& added) {
-      const Layout fitted = layout_with(added);
-      Group old{.stride = stride};
-      stride = std::accumulate(fitted.widths.begin(), fitted.widths.end(), 7) / 8;
-      old.block = allocate(fitted, std::max<size_t>(room, kStep));
-      for (size_t rank = 0; rank < size; ++rank) fitted.write(old.read(rank), row(rank));
+      Group old{.layout = std::exchange(layout, layout_with(added)), .stride = stride};
+      stride = std::accumulate(layout.widths.begin(), layout.widths.end(), 7) / 8;
+      old.rows = allocate(std::max<size_t>(room, kStep));
+      for (size_t rank = 0; rank < size; ++rank) layout.write(old.read(rank), row(rank));
     }
   };
 

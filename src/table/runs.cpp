@@ -77,12 +77,12 @@ void RunWriter::write_sighting(Ipv4 address, Stamp stamp) {
   bits_.number(stamp - last, forecast_.rise);
 }
 
-Log::Entry RunReader::read_sighting() {
+RunReader::Sighting RunReader::read_sighting() {
   const uint32_t index = bits_.take(codec_->address_bits_);
   if (index - codec_->first_leasable_ >= codec_->leasable_count_) bits_.fail();
   Stamp& stamp = forecast_.stamp;
   stamp = stamp == 0 ? codec_->reading_ - bits_.number(forecast_.age) : stamp + bits_.number(forecast_.rise);
-  return {.index = index, .version = checked(stamp)};
+  return {codec_->pool_.at(index), checked(stamp)};
 }
 
 // Neighbouring phones mostly have the same list. Otherwise a bit comes before each name, and after the last.
@@ -155,17 +155,17 @@ Reading RunReader::read_deadline(Stamp renewed) {
   return {forecast_.era, checked(renewed + forecast_.true_term)};
 }
 
-Claim RunReader::read_claim(const Log::Entry& sighting) {
+Claim RunReader::read_claim(Sighting sighting) {
   read_kind();
   const uint8_t flags = forecast_.flags;
   forecast_.term += unzigzag(bits_.number(forecast_.term_change));
   // Less than any hop takes. The table rounds up, which would add a tick to a record that is passed on at
   // once.
   const Time now = std::chrono::floor<std::chrono::milliseconds>(codec_->now_);
-  Claim claim{.until = now + Ticks(sighting.version + forecast_.term - codec_->reading_),
-              .address = codec_->pool_.at(sighting.index),
-              .generation = sighting.version,
-              .renewed = sighting.version,
+  Claim claim{.until = now + Ticks(sighting.stamp + forecast_.term - codec_->reading_),
+              .address = sighting.address,
+              .generation = sighting.stamp,
+              .renewed = sighting.stamp,
               .state = static_cast<Claim::State>(flags & kStateMask),
               .length = forecast_.length,
               .doubted = (flags & kDoubted) != 0};
@@ -189,21 +189,21 @@ Claim RunReader::read_claim() {
 void RunWriter::write_stretch(const Run& run, std::span<const Run::Record> records, Mark to,
                               Options options) {
   const bool skips = to - run.from != records.size();
-  // Only the longer form of a run can name phones, so an ordinary roam pays nothing for that.
-  const bool tags =
-      std::ranges::any_of(records, [](const Run::Record& each) { return each.phone != kFirmHolder; });
-  const bool follows = options.follows && !skips && !tags && !records.empty();
-  bits_.put(follows ? 0 : 1, 1);
+  // An ordinary roam pays nothing for what only the longer form of a run can say.
+  const bool tags = std::ranges::any_of(
+      records, [](const Run::Record& each) { return each.phone != kFirmHolder || each.walked != kFlooded; });
+  const bool follows = options.follows && !records.empty();
+  const bool longer = !follows || skips || tags;
+  bits_.put(longer ? 2 | (follows ? 1 : 0) : 0, longer ? 2 : 1);
   if (follows) {
     bits_.number(records.size() - 1, forecast_.count);
-    bits_.put(telling_bit(run.from, records.size()) ? 1 : 0, 1);
+    bits_.put(telling_bit(run.from, to - run.from) ? 1 : 0, 1);
   } else {
     bits_.number(run.from, forecast_.from);
     bits_.number(records.size(), forecast_.count);
-    bits_.put(skips ? 1 : 0, 1);
-    if (to == run.from) bits_.put(run.vouched ? 1 : 0, 1);
-    if (run.lane == kLocations && !records.empty()) bits_.put(tags ? 1 : 0, 1);
   }
+  if (longer) bits_.put(skips ? 1 : 0, 1);
+  if (longer && run.lane == kLocations && !records.empty()) bits_.put(tags ? 1 : 0, 1);
   forecast_.stamp = 0;
   Mark last = run.from;
   Names names;
@@ -211,7 +211,7 @@ void RunWriter::write_stretch(const Run& run, std::span<const Run::Record> recor
     if (skips) bits_.number(record.seq - 1 - std::exchange(last, record.seq), forecast_.skipped);
     if (run.lane == kLocations) {
       write_sighting(record.address, record.version);
-      if (tags) bits_.put(record.phone != kFirmHolder ? 1 : 0, 1);
+      if (tags) bits_.put(record.walked << 1 | (record.phone != kFirmHolder ? 1 : 0), kWalkedBits + 1);
       if (record.phone != kFirmHolder) bits_.put(record.phone, kPhoneTagBits);
       write_exits(record.exits);
       continue;
@@ -242,15 +242,17 @@ std::optional<Mark> RunWriter::write(Anchor origin, const Run& run, Options opti
 // processor.
 void RunReader::read_head(RunHead& head) {
   head.log = {static_cast<Anchor>(forecast_.after - 1), forecast_.lane};
-  head.follows = !bits_.bit();
+  const bool longer = bits_.bit();
+  head.follows = !longer || bits_.bit();
   if (head.follows) {
     head.count = std::max(bits_.number(forecast_.count) + 1, 1U);
     head.from = bits_.take(1);
   } else {
     head.from = bits_.number(forecast_.from);
     head.count = bits_.number(forecast_.count);
+  }
+  if (longer) {
     head.skips = bits_.bit();
-    head.vouched = head.count == 0 && !head.skips && bits_.bit();
     head.tags = head.log.lane == kLocations && head.count > 0 && bits_.bit();
   }
   forecast_.stamp = 0;
@@ -262,13 +264,19 @@ void RunReader::advance(RunHead& head, uint32_t records) {
   if (__builtin_add_overflow(head.length, distance, &head.length)) bits_.fail();
 }
 
-template <typename Take>
-void RunReader::read_locations(RunHead& head, Take take) {
+void RunReader::read_locations(RunHead& head, Moves& moves) {
   for (uint32_t left = head.count; left > 0 && bits_.ok(); --left) {
     advance(head, 1);
-    const Log::Entry sighting = read_sighting();
-    const PhoneTag phone = head.tags && bits_.bit() ? bits_.take(kPhoneTagBits) : kFirmHolder;
-    take(head.length, sighting.index, sighting.version, phone, read_exits());
+    Move& move = moves.emplace_back();
+    const Sighting sighting = read_sighting();
+    move.seq = head.length;
+    move.address = sighting.address;
+    move.version = sighting.stamp;
+    if (head.tags) {
+      move.walked = bits_.take(kWalkedBits);
+      if (bits_.bit()) move.phone = bits_.take(kPhoneTagBits);
+    }
+    move.exits = read_exits();
   }
   advance(head, 0);
 }
@@ -299,13 +307,12 @@ bool RunReader::read(Run& run, const Claims* shared) {
   if (head.follows) bits_.fail();
   run.lane = head.log.lane;
   run.from = head.from;
-  run.vouched = head.vouched;
   run.records.clear();
   bool whole = true;
   if (run.lane == kLocations) {
-    read_locations(head, [&](Mark seq, uint32_t index, Stamp version, PhoneTag phone, ExitList exits) {
-      run.records.push_back({seq, codec_->pool_.at(index), version, phone, {}, exits});
-    });
+    Moves moves;
+    read_locations(head, moves);
+    std::ranges::transform(moves, std::back_inserter(run.records), Run::Record::of);
   } else {
     whole = read_claims(head, run.records, shared);
   }
@@ -326,10 +333,7 @@ bool RunReader::read(Run& run, const Claims* shared) {
     RunHead& head = runs.heads.emplace_back();
     local.read_head(head);
     if (head.log.lane == kLocations) [[likely]] {
-      local.read_locations(head, [&](auto... fields) {
-        Log::Entry& entry = runs.locations.emplace_back();
-        std::tie(entry.seq, entry.index, entry.version, entry.phone, entry.exits) = std::tie(fields...);
-      });
+      local.read_locations(head, runs.locations);
     } else {
       *this = local;
       if (!read_claims(head, runs.claims, nullptr)) bits_.fail();

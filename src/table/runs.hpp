@@ -1,7 +1,6 @@
 #pragma once
 
 #include "table/codec.hpp"
-#include "table/log.hpp"
 
 // Runs of many logs, as one stream of bits. docs/wire.md gives the format.
 namespace tidemesh::table {
@@ -28,8 +27,8 @@ struct Forecast {
   Scale held{12};
 };
 
-// The two ends of a stretch of `count` records differ in this bit, so it tells one from the other.
-inline bool telling_bit(Mark mark, uint32_t count) { return (mark >> std::countr_zero(count) & 1) != 0; }
+// The two ends of a stretch of that length differ in this bit, so it tells one from the other.
+inline bool telling_bit(Mark mark, Mark length) { return (mark >> std::countr_zero(length) & 1) != 0; }
 
 class RunWriter {
  public:
@@ -73,22 +72,23 @@ struct RunHead {
   uint32_t count = 0;
   bool follows = false;
   bool skips = false;
-  bool tags = false;
-  bool vouched = false;
+  bool tags = false;  // its locations say whose they are, and how far their phones have walked
 
   // `last` is where the last run of the log ended. The writer may already have said where this one ends, and
   // then `last` may be that too.
   Mark start(Mark last) const {
     if (!follows) return from;
-    return telling_bit(last, count) == (from != 0) ? last : last - std::min(count, last);
+    return telling_bit(last, length) == (from != 0) ? last : last - std::min(length, last);
   }
 };
+
+using Moves = boost::container::small_vector<Move, 512>;
 
 // A message's runs, decoded with no look at the table. The records are in the order of their runs, and each
 // `seq` counts from its run's start.
 struct Runs {
   boost::container::small_vector<RunHead, 512> heads;
-  boost::container::small_vector<Log::Entry, 512> locations;
+  Moves locations;  // with no anchors
   std::vector<Run::Record> claims;
 };
 
@@ -109,13 +109,17 @@ class RunReader {
   void finish(Reader& in) const { bits_.finish(in); }
 
  private:
+  struct Sighting {
+    Ipv4 address;
+    Stamp stamp = 0;
+  };
+
   void read_head(RunHead& head);
   void advance(RunHead& head, uint32_t records);
-  template <typename Take>
-  void read_locations(RunHead& head, Take take);
+  void read_locations(RunHead& head, Moves& moves);
   bool read_claims(RunHead& head, std::vector<Run::Record>& records, const Claims* shared);
-  Log::Entry read_sighting();
-  Claim read_claim(const Log::Entry& sighting);
+  Sighting read_sighting();
+  Claim read_claim(Sighting sighting);
   ExitList read_exits();
   void read_kind();
   Reading read_deadline(Stamp renewed);

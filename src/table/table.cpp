@@ -11,7 +11,11 @@ namespace {
 
 constexpr Duration kSweepInterval = 500ms;
 constexpr size_t kClaimSweepParts = 16;
+// A round of them must outlast any difference between two routers' clocks.
+constexpr size_t kLocationSweepParts = 94;
 constexpr size_t kOriginsPerSweep = 3;
+// A log that grows is compacted when it is full, and in so few rounds gives back the room of a busy time.
+constexpr size_t kRoundsPerTrim = 8;
 // More origins than this share the time that so many take, since a dead run is forgotten only after some
 // rounds.
 constexpr size_t kOriginsInLongestRound = 1200;
@@ -24,16 +28,10 @@ constexpr Duration kUnleasedLocationLife = 2min;
 // A router that delivers to a phone repeats an overdue location within this time.
 constexpr Duration kTimeToRepeat = 1min;
 
-// A superseded location is still passed on for a while, since a router that skips one cannot vouch for
-// that log until the newer one must have reached it too.
-constexpr Duration kSupersededLocationLife = 4s;
-// So one this young is passed on in any case. Ages are kept in whole seconds, and stamps in ticks.
-constexpr Stamp kFreshTicks = (kSupersededLocationLife - 1s) / Ticks(1) - 1;
-
 // A location comes with its sender's clock, so only one that this router does not follow leads by so much.
 constexpr Duration kMostLead = 1h;
 
-bool is_fresh(Stamp version, Stamp now) { return now - version <= kFreshTicks; }
+constexpr uint32_t kRetired = 1 << kWalkedBits;
 
 }  // namespace
 
@@ -46,7 +44,7 @@ Table::Table(Context& context, std::function<RouterId(Anchor)> id_of, Observer& 
       claims_(context.settings.pool, context.now, id_of_),
       locations_(context.settings.pool.size()),
       next_sweep_(context.now + kSweepInterval) {
-  grow_to(kSelf);
+  grown_to(logs_, kSelf);
 }
 
 uint32_t Table::uptime() const { return (context_.now - context_.started) / 1s; }
@@ -56,21 +54,27 @@ std::optional<PhoneTag> Table::firm_holder(Ipv4 address) const {
   return claim && claim->firm() ? std::optional(tag_of(claim->phone)) : std::nullopt;
 }
 
+Location Table::unpack(const PackedLocation& packed) {
+  return {.version = packed.version,
+          .anchor = static_cast<Anchor>(packed.anchor),
+          .phone = static_cast<PhoneTag>(packed.whose / (2 * kRetired)),
+          .retired = (packed.whose & kRetired) != 0,
+          .learnt = packed.learnt + packed.version / kTicksPerSecond,
+          .exits = ExitList(uint64_t{packed.last_exits} << 32 | packed.first_exits),
+          .seq = packed.seq,
+          .walked = static_cast<Walked>(packed.whose % kRetired)};
+}
+
 Location Table::location(Ipv4 address) const {
   const auto packed = locations_.find(context_.settings.pool.index(address));
-  if (!packed) return {};
-  return {.version = packed->version,
-          .anchor = static_cast<Anchor>(packed->anchor),
-          .phone = static_cast<PhoneTag>(packed->whose / 2),
-          .retired = packed->whose % 2 != 0,
-          .learnt = packed->learnt + packed->version / kTicksPerSecond,
-          .exits = ExitList(uint64_t{packed->last_exits} << 32 | packed->first_exits)};
+  return packed ? unpack(*packed) : Location{};
 }
 
 void Table::set_location(Ipv4 address, Location location) {
   locations_.set(
       context_.settings.pool.index(address),
-      {location.version, location.anchor, 2U * location.phone + (location.retired ? 1 : 0),
+      {location.version, location.seq, location.anchor,
+       (2U * location.phone + (location.retired ? 1 : 0)) * kRetired + location.walked,
        location.learnt - location.version / kTicksPerSecond, static_cast<uint32_t>(location.exits.bits()),
        static_cast<uint32_t>(location.exits.bits() >> 32)});
 }
@@ -145,64 +149,55 @@ void Table::date_claims() {
 
 Log::Entries Table::entries_after(LogId log, Mark mark, size_t limit) const {
   Log::Entries entries = log_of(log).after(mark, limit);
-  const Stamp now = clock_.now();
   for (const Depth depth : kDepths) {
-    for (const Log::Entry& entry : entries) {
-      if (log.lane != kLocations) {
-        claims_.prefetch(context_.settings.pool.at(entry.index), depth);
-      } else if (!is_fresh(entry.version, now)) {
-        locations_.prefetch(entry.index, depth);
-      }
-    }
+    for (const Log::Entry& entry : entries) claims_.prefetch(context_.settings.pool.at(entry.index), depth);
   }
   return entries;
 }
 
-std::vector<Move> Table::moves_after(Anchor anchor, Mark mark) const {
+std::vector<Move> Table::moves_in(std::span<const Tail> tails, size_t most) const {
   std::vector<Move> moves;
-  if (mark >= this->mark({anchor, kLocations})) return moves;
-  for (const Log::Entry& entry : entries_after({anchor, kLocations}, mark)) {
-    const Move move{context_.settings.pool.at(entry.index), entry.version, anchor, entry.seq};
-    if (move.is(location(move.address))) moves.push_back(move);
+  std::vector<uint16_t> places;  // by anchor: one more than its tail's
+  for (size_t place = tails.size(); place > 0; --place) {
+    const Anchor origin = tails[place - 1].origin;
+    if (origin < located_.size() && located_[origin] > 0) grown_to(places, origin) = place;
   }
+  if (places.empty()) return moves;
+  const auto order = [&](const Move& move) { return std::pair(places[move.anchor], move.seq); };
+  const auto keep_first = [&] {
+    if (moves.size() <= most) return;
+    std::ranges::nth_element(moves, moves.begin() + most, {}, order);
+    moves.resize(most);
+  };
+  locations_.for_each_with<kAnchorField>(
+      [&](uint32_t anchor) { return anchor < places.size() && places[anchor] != 0; },
+      [&](uint32_t index, const PackedLocation& packed) {
+        if (packed.seq <= tails[places[packed.anchor] - 1].after) return;
+        moves.push_back(unpack(packed).move(context_.settings.pool.at(index)));
+        if (moves.size() > 2 * most) keep_first();
+      });
+  keep_first();
+  std::ranges::sort(moves, {}, order);
   return moves;
 }
 
-bool Table::needed(Anchor origin, const Log::Entry& entry) const {
-  const Move move{context_.settings.pool.at(entry.index), entry.version, origin};
-  const Location current = location(move.address);
-  if (move.is(current)) return true;
-  // It has been freed. A neighbour that took it would route by a later location than this router does.
-  if (beats(move, current)) return false;
-  // The second test stops a phone that never stands still from keeping its whole trail alive.
-  return age(current) < kSupersededLocationLife &&
-         (clock_.since(entry.version) < 2 * kSupersededLocationLife ||
-          mark({origin, kLocations}) - entry.seq < 16);
-}
-
-// A fresh location is needed whether or not it is in force. False unless the run
-// is all of that kind.
-bool Table::read_fresh(Anchor origin, Run& run) const {
-  const Stamp now = clock_.now();
-  const bool fresh = log_of({origin, kLocations}).all_back_to(run.from, [&](const Log::Entry& entry) {
-    const Ipv4 address = context_.settings.pool.at(entry.index);
-    run.records.push_back(
-        {.seq = entry.seq, .address = address, .version = entry.version, .exits = location(address).exits});
-    return is_fresh(entry.version, now);
-  });
-  if (!fresh) run.records.clear();
-  std::ranges::reverse(run.records);
-  return fresh;
+bool Table::read_recent(Anchor origin, Mark from, size_t limit, Run& run) const {
+  boost::container::small_vector<Move, 16> moves;
+  if (!recent_.back_to(origin, from, [&](const Move& move) { moves.push_back(move); })) return false;
+  std::ranges::reverse(moves);
+  run.assign(from, recent_.mark(origin), {moves.data(), moves.size()}, limit);
+  return true;
 }
 
 void Table::read(LogId log, Mark from, size_t limit, Run& run) const {
+  if (log.lane == kLocations) {
+    if (read_recent(log.origin, from, limit, run)) return;
+    return run.assign(from, mark(log), moves_in({{{log.origin, from}}}, limit + 1), limit);
+  }
   run.lane = log.lane;
   run.from = from;
   run.to = std::max(from, mark(log));
   run.records.clear();
-  run.vouched = false;
-  if (from == run.to || (log.lane == kLocations && run.to - from <= limit && read_fresh(log.origin, run)))
-    return;
   for (Mark after = from; after < run.to;) {
     const Log::Entries entries = entries_after(log, after, kEntriesAtOnce);
     for (const Log::Entry& entry : entries) {
@@ -211,30 +206,16 @@ void Table::read(LogId log, Mark from, size_t limit, Run& run) const {
         return;
       }
       const Ipv4 address = context_.settings.pool.at(entry.index);
-      if (log.lane == kLocations) {
-        // One that has been superseded takes the later list, which lacks no border that is still in use.
-        if (needed(log.origin, entry))
-          run.records.push_back(
-              {entry.seq, address, entry.version, entry.phone, {}, location(address).exits});
-      } else if (const auto claim = claims_.find(address, log, entry.seq)) {
+      if (const auto claim = claims_.find(address, log, entry.seq))
         run.records.push_back({.seq = entry.seq, .address = address, .claim = *claim});
-      }
     }
     after = entries.size() < kEntriesAtOnce ? run.to : entries.back().seq;
   }
 }
 
 void Table::prefetch_log(LogId log) const {
+  if (log.lane == kLocations) return recent_.prefetch(log.origin);
   if (log.origin < origins()) prefetch_memory(&log_of(log));
-}
-
-void Table::prefetch_tail(LogId log) const {
-  if (log.origin < origins() && !log_of(log).empty()) log_of(log).prefetch_last();
-}
-
-void Table::prefetch_last_record(LogId log, Depth depth) const {
-  if (!log_of(log).empty())
-    prefetch_address(log.lane, context_.settings.pool.at(log_of(log).last_index()), depth);
 }
 
 void Table::prefetch_address(Lane lane, Ipv4 address, Depth depth) const {
@@ -245,9 +226,7 @@ void Table::prefetch_address(Lane lane, Ipv4 address, Depth depth) const {
 
 void Table::compact(LogId log, size_t to_come) {
   Log::Entries entries = entries_after(log, 0);
-  const Stamp now = clock_.now();
   const auto gone = std::remove_if(entries.begin(), entries.end(), [&](const Log::Entry& entry) {
-    if (log.lane == kLocations) return !is_fresh(entry.version, now) && !needed(log.origin, entry);
     return !claims_.find(context_.settings.pool.at(entry.index), log, entry.seq);
   });
   entries.erase(gone, entries.end());
@@ -259,12 +238,12 @@ void Table::make_room(LogId log, size_t entries) {
 }
 
 void Table::append(const Move& move) {
-  const LogId log{move.anchor, kLocations};
-  grow_to(move.anchor);
-  make_room(log, 1);
-  log_of(log).add({move.seq, context_.settings.pool.index(move.address), move.version, move.phone});
-  log_of(log).advance(move.seq);
+  recent_.add(move);
   merge(move);
+}
+
+void Table::advance(LogId log, Mark mark) {
+  log.lane == kLocations ? recent_.advance(log.origin, mark) : log_of(log).advance(mark);
 }
 
 // Gives a record the lifetime that it is to have here. False if it is spent.
@@ -308,7 +287,12 @@ void Table::add(LogId log, Mark seq, Claim record) {
 }
 
 void Table::merge(const Move& move) {
-  const Location before = location(move.address);
+  Location before = location(move.address);
+  if (move.is(before) && move.seq > before.seq) {
+    before.seq = move.seq;
+    before.walked = move.walked;
+    set_location(move.address, before);
+  }
   if (move.is(before)) return;
   // It would never grow old, and might leave no higher version for the phone's next move.
   if (clock_.since(move.version) < -kMostLead) {
@@ -317,53 +301,56 @@ void Table::merge(const Move& move) {
                                    "get no packets; empty the state_dir of whichever is the odd one",
                                    id_of_(move.anchor).hardware()));
   }
-  if (!beats(move, before)) return observer_.on_outdated(move, before);
+  if (!beats(move, before)) {
+    // Its router was not told of the local one, and far tables may name it.
+    if (before.anchor == kSelf && move.anchor != kSelf) spread(move.address, before.version);
+    return observer_.on_outdated(move, before);
+  }
   Location after{.version = move.version,
                  .anchor = move.anchor,
                  .phone = move.phone,
                  .learnt = uptime(),
-                 .exits = move.exits};
+                 .exits = move.exits,
+                 .seq = move.seq,
+                 .walked = move.walked};
   after.retired = abandoned(move.address, after);
   set_location(move.address, after);
+  ++grown_to(located_, after.anchor);
+  if (before.known()) --located_[before.anchor];
   observer_.on_moved(move.address, before, after);
 }
 
 void Table::append(Anchor origin, const Run& run) {
   const LogId log{origin, run.lane};
-  grow_to(origin);
   for (const Depth depth : kDepths) {
     for (const Run::Record& record : run.records) prefetch_address(run.lane, record.address, depth);
   }
   for (const Run::Record& record : run.records) {
     if (run.lane == kGrants) claims_.prefetch(record.claim.phone);
   }
-  make_room(log, run.records.size());
+  if (run.lane != kLocations) make_room(log, run.records.size());
   for (const Run::Record& record : run.records) {
     if (record.seq <= mark(log)) continue;
     if (run.lane == kLocations) {
-      append({record.address, record.version, origin, record.seq, record.phone, record.exits});
+      append(record.move(origin));
     } else {
       add(log, record.seq, record.claim);
     }
   }
-  log_of(log).advance(run.to);
+  advance(log, run.to);
 }
 
 bool Table::fill_in(Anchor origin, const Run& run) {
   const LogId log{origin, kLocations};
   bool filled = false;
   for (const Run::Record& record : run.records) {
-    const Move move{record.address, record.version, origin, record.seq, record.phone, record.exits};
+    const Move move = record.move(origin);
     const Location current = location(move.address);
     if (move.seq > mark(log) || move.is(current) || !beats(move, current) ||
         abandoned(move.address, {.version = move.version}))
       continue;
-    Log::Entries earlier = entries_after(log, 0);
-    const Log::Entries later = entries_after(log, move.seq);
-    earlier.erase(std::ranges::lower_bound(earlier, move.seq, {}, &Log::Entry::seq), earlier.end());
-    log_of(log).replace(earlier, later.size() + 1);
-    append(move);
-    for (const Log::Entry& entry : later) log_of(log).add(entry);
+    recent_.on_filled_in(origin);
+    merge(move);
     filled = true;
   }
   return filled;
@@ -400,60 +387,87 @@ Move Table::publish_location(Ipv4 address, Stamp above, Duration age, PhoneTag p
   // A sleeper may have been seen long ago, but its location must not be retired as it arrives.
   age = std::min<Duration>(age, context_.settings.lease / 2);
   above = std::min(above, clock_.ago(-kMostLead / 2));
-  const Stamp version = std::max({clock_.ago(age), above + 1, location(address).version + 1});
-  const Move move{address, version, kSelf, mark(log) + 1, phone, exits.value_or(location(address).exits)};
+  const Location before = location(address);
+  const Stamp version = std::max({clock_.ago(age), above + 1, before.version + 1});
+  Move move{address, version, kSelf, mark(log) + 1, phone, exits.value_or(before.exits)};
+  if (walked) move.walked = walked(move, before);
   append(move);
   observer_.on_published(log.lane);
   return move;
 }
 
+void Table::spread(Ipv4 address, Stamp version) {
+  Location local = location(address);
+  if (local.anchor != kSelf || local.version != version || local.walked == kFlooded) return;
+  local.seq = recent_.mark(kSelf) + 1;
+  local.walked = kFlooded;
+  set_location(address, local);
+  recent_.add(local.move(address));
+  context_.count("local_roams_spread");
+  observer_.on_published(kLocations);
+}
+
 bool Table::has_records(Anchor origin) const {
-  return origin < origins() &&
-         std::ranges::any_of(std::array{kLocations, kGrants, kRenewals}, [&](Lane lane) {
-           return !log_of({origin, lane}).empty();
-         });
+  return (origin < located_.size() && located_[origin] > 0) ||
+         (origin < origins() && !std::ranges::all_of(logs_[origin], &Log::empty));
 }
 
 void Table::forget(Anchor origin) {
-  for (std::vector<Log>& logs : logs_) grown_to(logs, origin) = {};
+  grown_to(logs_, origin) = {};
+  recent_.forget(origin);
   absences_.forget(origin);
 }
-
-// A small district is not swept any faster for each of its logs than a large one.
-size_t Table::origins_in_a_round() const { return std::max<size_t>(origins(), 256); }
 
 // Routers free a location at different times, and none that has is sent it again. So it must be one that
 // stands for nothing: a phone that is still served has a later location.
 //
 // A router that has freed one, or has never been sent it, may have an older one. So it is first retired for a
 // whole round, in which every other router retires both.
-void Table::sweep_locations(Anchor origin) {
-  const size_t sweeps = std::min(origins_in_a_round(), kOriginsInLongestRound) / kOriginsPerSweep + 1;
-  const Duration round = kSweepInterval * static_cast<int>(sweeps);
-  for (const Move& move : moves_after(origin, 0)) {
-    Location last = location(move.address);
-    if (!abandoned(move.address, last)) continue;
+void Table::sweep_locations() {
+  const Pool& pool = context_.settings.pool;
+  const size_t part = sweeps_ % kLocationSweepParts;
+  std::vector<Ipv4> found;
+  locations_.for_each(pool.size() * part / kLocationSweepParts,
+                      pool.size() * (part + 1) / kLocationSweepParts,
+                      [&](uint32_t index, const PackedLocation& packed) {
+                        if (abandoned(pool.at(index), unpack(packed))) found.push_back(pool.at(index));
+                      });
+  for (const Ipv4 address : found) {
+    const Location last = location(address);
+    if (!abandoned(address, last)) continue;
     if (!last.retired) {
-      set_retired(move.address, last, true);
-    } else if (age(last) >= std::max(kUnleasedLocationLife, round)) {
-      locations_.erase(context_.settings.pool.index(move.address));
-      observer_.on_moved(move.address, last, {});
+      set_retired(address, last, true);
+    } else if (age(last) >= kUnleasedLocationLife) {
+      locations_.erase(pool.index(address));
+      --located_[last.anchor];
+      observer_.on_moved(address, last, {});
     }
+  }
+}
+
+// A small district is not swept any faster for each of its logs than a large one.
+void Table::sweep_logs() {
+  const size_t round = std::max<size_t>(origins(), 256);
+  const size_t count =
+      std::max(kOriginsPerSweep, (origins() * kOriginsPerSweep - 1) / kOriginsInLongestRound + 1);
+  for (size_t i = 0; i < count; ++i) {
+    swept_origin_ = (swept_origin_ + 1) % round;
+    if (swept_origin_ == 0) ++rounds_;
+    const auto origin = static_cast<Anchor>(swept_origin_);
+    if (swept_origin_ >= origins() ||
+        (absences_.in_reach(origin) && (rounds_ + origin) % kRoundsPerTrim != 0))
+      continue;
+    for (const Lane lane : {kGrants, kRenewals}) compact({origin, lane}, 0);
   }
 }
 
 Time Table::poll() {
   if (!take_chore(context_.now, next_sweep_, kSweepInterval)) return next_sweep_;
   for (const Claim& record : claims_.sweep(context_.now, kClaimSweepParts)) observer_.on_claim_freed(record);
-  const size_t count =
-      std::max(kOriginsPerSweep, (origins() * kOriginsPerSweep - 1) / kOriginsInLongestRound + 1);
-  for (size_t i = 0; i < count; ++i) {
-    swept_origin_ = (swept_origin_ + 1) % origins_in_a_round();
-    if (swept_origin_ >= origins()) continue;
-    const auto origin = static_cast<Anchor>(swept_origin_);
-    for (const Lane lane : kLanes) compact({origin, lane}, 0);
-    sweep_locations(origin);
-  }
+  sweep_logs();
+  sweep_locations();
+  recent_.grow_older();
+  ++sweeps_;
   return next_sweep_;
 }
 

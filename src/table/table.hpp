@@ -3,6 +3,7 @@
 #include "table/absences.hpp"
 #include "table/codec.hpp"
 #include "table/log.hpp"
+#include "table/recent_moves.hpp"
 #include "table/word.hpp"
 
 namespace tidemesh::table {
@@ -43,11 +44,22 @@ class Table {
   Seconds age(Location location) const;
   // Its router would have repeated it by now, if it still delivered to the phone.
   bool overdue(Location location) const;
+  bool abandoned(Ipv4 address, Location location) const;
 
-  Mark mark(LogId log) const { return log.origin < origins() ? log_of(log).mark() : 0; }
+  Mark mark(LogId log) const {
+    if (log.lane == kLocations) return recent_.mark(log.origin);
+    return log.origin < origins() ? log_of(log).mark() : 0;
+  }
   Word word_of(Anchor origin) const { return word_at(mark({origin, kGrants})); }
-  // The locations at that anchor that are in force and come after `mark` in its log.
-  std::vector<Move> moves_after(Anchor anchor, Mark mark) const;
+  // Of a log of locations.
+  struct Tail {
+    Anchor origin = kSelf;
+    Mark after = 0;
+  };
+  // The first `most` locations that are in force there, tail by tail. Some may be beyond their logs' marks.
+  // It reads the whole table, so ask for many at once.
+  std::vector<Move> moves_in(std::span<const Tail> tails, size_t most = SIZE_MAX / 2) const;
+  std::vector<Move> moves_after(Anchor anchor, Mark mark) const { return moves_in({{{anchor, mark}}}); }
 
   // These append to this router's own logs.
   void publish(const Claim& record);
@@ -57,23 +69,30 @@ class Table {
   // `age` is how long ago the phone was seen. Without `exits`, it keeps those of the last location.
   Move publish_location(Ipv4 address, Stamp above, Duration age = {}, PhoneTag phone = kFirmHolder,
                         std::optional<ExitList> exits = {});
+  // Publishes a local location again for all, if it is still in force.
+  void spread(Ipv4 address, Stamp version);
+  // Is asked about each location that this router is about to publish.
+  std::function<Walked(const Move& move, Location before)> walked;
 
   // The run must not start beyond mark(). Records up to mark() are skipped.
   void append(Anchor origin, const Run& run);
   // It must come after mark().
   void append(const Move& move);
+  void advance(LogId log, Mark mark);
+  // Takes a location ahead of its log.
+  void take_early(const Move& move) { merge(move); }
   // Takes the locations of a run that mark() already covers, but that were skipped. False if it had none.
   bool fill_in(Anchor origin, const Run& run);
   // Takes a claim ahead of its log, whose copy will replace it. False if nothing has changed.
   bool take_early(Claim record);
   // Fills `run` with at most `limit` of the records after `from`.
   void read(LogId log, Mark from, size_t limit, Run& run) const;
+  // The same for a log of locations, with no look at the table. False if some are too old for that.
+  bool read_recent(Anchor origin, Mark from, size_t limit, Run& run) const;
 
   // The table is far larger than a cache, and waiting for memory is most of what flooding costs. So a
   // batch first asks for all that it will touch. Each step needs what the one before it fetched.
   void prefetch_log(LogId log) const;
-  void prefetch_tail(LogId log) const;
-  void prefetch_last_record(LogId log, Depth depth) const;
   void prefetch_address(Lane lane, Ipv4 address, Depth depth) const;
 
   Codec start_writing(Writer& out) const { return Codec::start_writing(context_, clock_, out); }
@@ -88,26 +107,24 @@ class Table {
  private:
   struct PackedLocation {
     Stamp version;
+    Mark seq;
     uint32_t anchor;
-    uint32_t whose;   // twice the phone, and one more if it is retired
+    uint32_t whose;   // from the lowest bit: how far it has walked, whether it is retired, the phone
     uint32_t learnt;  // less `version`, which leaves nearly the same for all
     uint32_t first_exits;
     uint32_t last_exits;
   };
 
+  static constexpr size_t kAnchorField = offsetof(PackedLocation, anchor) / sizeof(uint32_t);
+
+  static Location unpack(const PackedLocation& packed);
   void set_location(Ipv4 address, Location location);
   uint32_t uptime() const;
-  size_t origins() const { return logs_[kLocations].size(); }
-  void grow_to(Anchor origin) {
-    for (std::vector<Log>& logs : logs_) grown_to(logs, origin);
-  }
-  Log& log_of(LogId log) { return logs_[log.lane][log.origin]; }
-  const Log& log_of(LogId log) const { return logs_[log.lane][log.origin]; }
+  size_t origins() const { return logs_.size(); }
+  Log& log_of(LogId log) { return grown_to(logs_, log.origin)[log.lane == kGrants ? 0 : 1]; }
+  const Log& log_of(LogId log) const { return logs_[log.origin][log.lane == kGrants ? 0 : 1]; }
   Log::Entries entries_after(LogId log, Mark mark, size_t limit = SIZE_MAX) const;
-  bool needed(Anchor origin, const Log::Entry& entry) const;
-  bool read_fresh(Anchor origin, Run& run) const;
   bool beats(const Move& move, Location location) const;
-  bool abandoned(Ipv4 address, Location location) const;
   void set_retired(Ipv4 address, Location location, bool retired);
   void merge(const Move& move);
   void compact(LogId log, size_t to_come);
@@ -115,8 +132,8 @@ class Table {
   bool admit(Claim& record);
   void add(LogId log, Mark seq, Claim record);
   void date_claims();
-  size_t origins_in_a_round() const;
-  void sweep_locations(Anchor origin);
+  void sweep_logs();
+  void sweep_locations();
 
   Context& context_;
   std::function<RouterId(Anchor)> id_of_;
@@ -124,10 +141,14 @@ class Table {
   Clock clock_;
   Absences absences_;
   Claims claims_;
-  PackedRows<PackedLocation> locations_;
-  std::array<std::vector<Log>, kLanes.size()> logs_;  // each by anchor, and all as long
+  PackedRows<PackedLocation, 2> locations_;
+  std::vector<uint32_t> located_;  // by anchor, how many of those name it
+  RecentMoves recent_;
+  std::vector<std::array<Log, 2>> logs_;  // of grants and renewals, by anchor
   Time next_sweep_;
+  size_t sweeps_ = 0;
   size_t swept_origin_ = 0;
+  size_t rounds_ = 0;  // of the origins
 };
 
 }  // namespace tidemesh::table

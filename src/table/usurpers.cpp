@@ -42,7 +42,7 @@ std::optional<Run> Usurpers::hold(Anchor origin, const Run& run) {
       std::max(table_.mark({origin, kLocations}), before != held_.end() ? before->second.to : 0);
   std::vector<Move> moves;
   for (const Run::Record& record : run.records) {
-    const Move move{record.address, record.version, origin, record.seq, record.phone};
+    const Move move = record.move(origin);
     if (move.seq > judged && usurps(move)) moves.push_back(move);
   }
   if (moves.empty()) return std::nullopt;

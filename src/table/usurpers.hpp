@@ -32,6 +32,7 @@ class Usurpers {
   // Of a run of locations: the part before its first usurper, if it has one. The log is then held.
   std::optional<Run> hold(Anchor origin, const Run& run);
   bool holds(Anchor origin) const;
+  bool usurps(const Move& move);
   // Whether that version may be from before this router's clock last jumped.
   bool predates_era(Stamp version);
   void on_conceded(Ipv4 address, Stamp version);
@@ -45,7 +46,6 @@ class Usurpers {
     Timer look;
   };
 
-  bool usurps(const Move& move);
   void look(Anchor origin);
 
   Context& context_;

@@ -20,9 +20,10 @@ int batches_in_a_minute(size_t routers, uint32_t span = 0, bool lazy = false) {
   return batches;
 }
 
-TEST(Tempo, LazyNewsGoesHalfAsOftenOnlyInAShortDistrict) {
+TEST(Tempo, LazyNewsGoesHalfAsOften) {
   EXPECT_NEAR(batches_in_a_minute(300, 1000, true), 600, 60);
-  EXPECT_EQ(batches_in_a_minute(1200, 2000, true), batches_in_a_minute(1200, 2000));
+  EXPECT_NEAR(batches_in_a_minute(1200, 2000, true), 600, 60);
+  EXPECT_NEAR(batches_in_a_minute(5000, 2000, true), 1500, 120);
 }
 
 TEST(Tempo, QuickensOnlyInAVeryLargeDistrict) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "table/recent_moves.hpp"
+
 namespace tidemesh::table {
 namespace {
 
@@ -16,8 +18,6 @@ TEST(Log, GivesBackItsEntriesHoweverFarApartTheyAre) {
     for (Log::Entry entry{.seq = any_below(random, 31)}; added.size() < 30 && entry.seq < 1U << 31;) {
       entry.seq += 1 + any_below(random, 30);
       entry.index = random.below(Pool::kMaxSize);
-      entry.version += random.below(2) == 0 ? any_below(random, 32) : 0 - any_below(random, 32);
-      entry.phone = random.below(2) == 0 ? kFirmHolder : tag_of(Mac::of(random.next()));
       log.add(entry);
       added.push_back(entry);
       if (random.below(8) != 0) continue;
@@ -32,33 +32,29 @@ TEST(Log, GivesBackItsEntriesHoweverFarApartTheyAre) {
   }
 }
 
-TEST(Log, ShowsItsTailOnlyIfNoRecordIsMissingOrNamesAPhone) {
-  Log log;
-  const auto add = [&](const Log::Entry& entry) {
-    log.add(entry);
-    log.advance(entry.seq);
+TEST(RecentMoves, ShowsATailOnlyWhileAllOfItIsThere) {
+  RecentMoves recent;
+  const auto tail = [&](Anchor origin, Mark mark) -> std::optional<std::vector<Mark>> {
+    std::vector<Mark> shown;
+    if (!recent.back_to(origin, mark, [&](const Move& move) { shown.push_back(move.seq); }))
+      return std::nullopt;
+    return shown;
   };
-  const auto tail = [&](Mark mark) {
-    Log::Entries shown;
-    const bool whole = log.all_back_to(mark, [&](const Log::Entry& entry) {
-      shown.insert(shown.begin(), entry);
-      return true;
-    });
-    EXPECT_TRUE(!whole || shown == log.after(mark));
-    return whole;
-  };
-  add({5, 50, 100});
-  add({6, 60, 98});
-  EXPECT_TRUE(tail(4));
-  EXPECT_FALSE(tail(3));
-  add({8, 80, 101});
-  EXPECT_FALSE(tail(6));
-  add({9, 90, 101, tag_of(Mac::of(1))});
-  EXPECT_FALSE(tail(8));
-  add({10, 100, 103});
-  EXPECT_TRUE(tail(9));
-  log.advance(11);
-  EXPECT_FALSE(tail(9));
+  recent.add({.anchor = 1, .seq = 5});
+  for (int i = 0; i < 4; ++i) recent.grow_older();
+  recent.add({.anchor = 2, .seq = 1});
+  recent.add({.anchor = 1, .seq = 8});
+  recent.advance(1, 9);
+  EXPECT_EQ(tail(1, 0), (std::vector<Mark>{8, 5}));
+  recent.grow_older();
+  EXPECT_FALSE(tail(1, 4));
+  EXPECT_EQ(tail(1, 5), std::vector<Mark>{8});
+  EXPECT_EQ(tail(1, 8), std::vector<Mark>{});
+  recent.on_filled_in(1);
+  EXPECT_FALSE(tail(1, 5));
+  for (Mark seq = 1; seq <= RecentMoves::kMost; ++seq) recent.add({.anchor = 3, .seq = seq});
+  EXPECT_FALSE(tail(2, 0));
+  EXPECT_EQ(tail(3, 0).value_or(std::vector<Mark>()).size(), RecentMoves::kMost);
 }
 
 }  // namespace

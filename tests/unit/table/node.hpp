@@ -31,12 +31,10 @@ class TableNode final : babel::Speaker::Listener, mesh::Mesh::Listener, table::T
     Time due = std::min(table.poll(), upkeep ? upkeep->poll() : kNever);
     context_.timers.run(context_.now);
     due = std::min(due, mesh.poll());
-    if (!in_one_turn) routes.poll();
+    routes.poll();
     due = std::min({due, disputes.poll(), catch_up.poll()});
     return std::min({due, speaker.flush(), context_.timers.next()});
   }
-
-  bool in_one_turn = false;  // host routes see all that comes as if it had queued up in a pause
 
   // What a whole router does beside flooding.
   struct Upkeep {
@@ -138,9 +136,10 @@ class TableNode final : babel::Speaker::Listener, mesh::Mesh::Listener, table::T
 
   void on_claim_merged(const table::Claim& record, Anchor) override { disputes.on_claim_merged(record); }
   void on_claim_freed(const table::Claim&) override {}
-  void on_moved(Ipv4 address, table::Location, table::Location after) override {
+  void on_moved(Ipv4 address, table::Location before, table::Location after) override {
     if (after.anchor == kSelf) routes.stop_delivering(address);
     routes.on_moved(address, after);
+    if (after.known()) flood.on_moved(address, before, after);
   }
   void on_outdated(const table::Move&, table::Location) override {}
   void on_published(table::Lane lane) override { flood.on_published(lane); }
@@ -161,18 +160,6 @@ class TableNetwork : public Network<TableNode> {
     if (route == host(from).hosts.end()) return std::nullopt;
     const auto& via = host(from).anchors[route->second];
     return via ? std::optional(router_at(via->address)) : std::nullopt;
-  }
-
-  // Hops at which a packet would pass to a router that forwards it by an older version. Every loop has one.
-  size_t falls() {
-    size_t count = 0;
-    for (size_t from = 0; from < size(); ++from) {
-      for (const auto& [to, anchor] : host(from).hosts) {
-        const auto hop = next(from, to);
-        count += hop && next(*hop, to) && peek(*hop).version(to) < peek(from).version(to);
-      }
-    }
-    return count;
   }
 
   // Every router has the same version of the first `count` addresses, and a route unless it is there.

@@ -311,7 +311,7 @@ TEST(Codec, EveryRunSurvivesTheWire) {
     const Claim& c = r.claim;
     return std::tuple(r.seq, r.address, lane == kLocations ? r.version : 0, r.phone, c.until, c.generation,
                       c.renewed, c.ended_at, c.phone, c.state, c.nonce, c.deadline.stamp, c.length, c.doubted,
-                      r.exits.bits());
+                      r.exits.bits(), r.walked);
   };
   for (int round = 0; round < 5000; ++round) {
     table::Run run{.lane = kLanes[round % 3], .from = any()};
@@ -332,6 +332,7 @@ TEST(Codec, EveryRunSurvivesTheWire) {
         record.claim.doubted = record.claim.recalled() && random.chance(0.5);
       }
       if (run.lane == kLocations && any() % 2 == 0) record.phone = tag_of(Mac::of(any()));
+      if (run.lane == kLocations && any() % 2 == 0) record.walked = random.below(1 << kWalkedBits);
       for (uint32_t names = run.lane == kLocations ? random.below(5) : 0; names > 0; --names)
         record.exits.push_back(table::ExitList::name_of(any()));
       run.records.push_back(record);
@@ -351,10 +352,11 @@ TEST(Codec, EveryRunSurvivesTheWire) {
 }
 
 // Writes a run of fresh moves for each origin, following the last, and expects to read them back.
-size_t follow(Replica& replica, const std::vector<Anchor>& origins, Mark from, uint32_t count, Mark last) {
+size_t follow(Replica& replica, const std::vector<Anchor>& origins, Mark from, uint32_t count, Mark last,
+              Mark step = 1) {
   table::Run run{.lane = kLocations, .from = from, .to = from};
   while (run.records.size() < count) {
-    ++run.to;
+    run.to += step;
     run.records.push_back({run.to, replica.address(run.to), replica.table.clock().now()});
   }
   Writer out;
@@ -373,7 +375,7 @@ size_t follow(Replica& replica, const std::vector<Anchor>& origins, Mark from, u
   EXPECT_EQ(runs.locations.size(), count * origins.size());
   for (const RunHead& head : runs.heads) {
     EXPECT_EQ(std::tuple(head.log.lane, head.start(last), head.length, head.count),
-              std::tuple(kLocations, from, count, count));
+              std::tuple(kLocations, from, count * step, count));
   }
   EXPECT_TRUE(reader.ok() && reader.empty());
   return out.size();
@@ -383,8 +385,10 @@ TEST(Codec, ARunFindsItsPlaceWhetherOrNotItsRowOvertookIt) {
   Replica replica;
   for (Mark from = 0; from < 40; ++from) {
     for (uint32_t count = 1; count < 20; ++count) {
-      for (const Mark last : {from, from + count})
-        follow(replica, {7, 7, 0, kMaxAnchors - 1, 3}, from, count, last);
+      for (const Mark step : {1, 2, 3}) {
+        for (const Mark last : {from, from + count * step})
+          follow(replica, {7, 7, 0, kMaxAnchors - 1, 3}, from, count, last, step);
+      }
     }
   }
 }
@@ -394,6 +398,26 @@ TEST(Codec, AFloodedRoamTakesUnderFourBytesAndABitForTheSameBorders) {
   std::vector<Anchor> origins;
   for (Anchor origin = 1; origin < 1200; origin += 60) origins.push_back(origin);
   EXPECT_LT(follow(replica, origins, 100'000, 1, 100'000), 33 * origins.size() / 8);
+}
+
+TEST(Codec, ASingleLocationSurvivesTheWire) {
+  Replica replica;
+  Move move{replica.address(7), 1234, kSelf, 99, tag_of(kPhone), {}, 9};
+  for (size_t names = 0; names < ExitList::kMost; ++names) move.exits.push_back(ExitList::kEvery - names);
+  Writer out;
+  replica.table.start_writing(out).write_move(out, move);
+  Reader in(out.bytes());
+  EXPECT_EQ(replica.table.start_reading(in).read_move(in), move);
+  EXPECT_TRUE(in.ok() && in.empty());
+}
+
+TEST(Table, ALocationThatCameEarlyIsFreedThoughItsLogNeverComes) {
+  Replica replica;
+  replica.table.take_early({replica.address(0), replica.table.clock().now(), 1, 5});
+  EXPECT_TRUE(replica.table.has_records(1));
+  EXPECT_EQ(replica.table.mark({1, kLocations}), 0U);
+  replica.run(1h + 3min);
+  EXPECT_FALSE(replica.table.has_records(1));
 }
 
 TEST(Bits, NumbersOfEverySizeSurviveInAnyOrder) {
