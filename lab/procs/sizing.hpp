@@ -14,8 +14,9 @@ struct Sizing {
     return pins.empty() ? std::nullopt : std::optional(pins[shard % pins.size()]);
   }
 
-  // While daemons wait that long for a core, a shorter tick would only take more of the cores from them.
-  Duration tick_for(Duration usual_wait) const { return std::clamp(2 * usual_wait, tick, longest_tick); }
+  // While daemons wait that long on a full machine, a shorter tick would only take more of the cores from
+  // them.
+  Duration tick_for(Duration crowded_wait) const { return std::clamp(2 * crowded_wait, tick, longest_tick); }
 
   std::vector<int> pins;
   uint32_t shards;

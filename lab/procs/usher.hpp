@@ -34,8 +34,8 @@ class Usher {
   // The process is on `cpu` now. It must leave before it is destroyed.
   void admit(const Process& process, int cpu);
   void leave(const Process& process);
-  // The daemons' mean wait for a core for each wake-up, in the last round.
-  Duration usual_wait() const { return usual_wait_; }
+  // The daemons' mean wait for a core for each wake-up, in the last round, or zero if cores were to spare.
+  Duration crowded_wait() const { return crowded_wait_; }
 
  private:
   struct Seat {
@@ -51,7 +51,7 @@ class Usher {
 
   const std::vector<int> cpus_;
   std::vector<std::mutex> turns_;  // by core
-  std::atomic<Duration> usual_wait_{};
+  std::atomic<Duration> crowded_wait_{};
   std::mutex mutex_;                                            // for the seats
   std::vector<boost::container::flat_map<pid_t, Seat>> seats_;  // by their step of a round
   std::jthread thread_;

@@ -269,7 +269,7 @@ std::optional<Record> ProcsEngine::run() {
   }
   for (uint32_t shard = 0; shard < world_.shards(); ++shard)
     carriers_.emplace_back(world_, shard, epoch_,
-                           [this] { return sizing_.tick_for(usher_ ? usher_->usual_wait() : 0us); });
+                           [this] { return sizing_.tick_for(usher_ ? usher_->crowded_wait() : 0us); });
   std::vector<Reading> readings;
   {
     std::vector<std::jthread> threads;
