@@ -27,6 +27,8 @@ class Router::Parts final : babel::Speaker::Listener,
   // Every input begins with this.
   Parts& at(Time now);
   Time poll();
+  // For an input that its next poll acts on.
+  admin::Admin& woken_admin();
   void on_station(Mac phone, StationEvent event, Time arrived) override;
   void on_uplink(std::optional<Upstreams> states);
 
@@ -181,6 +183,7 @@ class Router::Parts final : babel::Speaker::Listener,
   std::map<Ipv4, Mac> served_before_;  // by the last daemon, until this one has caught up
   Preserved last_daemon_;              // during a graceful restart
   Time due_;
+  Time admin_due_ = Time::min();
   std::optional<Upstreams> upstream_;  // none unless this is a border
 };
 

@@ -74,7 +74,7 @@ void Router::reconfigure(Time now, const Settings& settings) {
   parts.context.settings.routes = old.routes;
   parts.speaker.on_settings_changed();
   parts.store.review_told();
-  parts.admin.border.review();
+  parts.woken_admin().border.review();
   if (settings.position != old.position) parts.admin.acquaintances.on_moved();
 }
 
@@ -101,7 +101,7 @@ void Router::on_sent(Time left) { parts_->mesh.on_sent(left); }
 
 Duration Router::routine_wait() const { return parts_->speaker.routine_wait(); }
 
-admin::Admin& Router::admin(Time now) { return parts_->at(now).admin; }
+admin::Admin& Router::admin(Time now) { return parts_->at(now).woken_admin(); }
 
 const admin::Admin& Router::admin() const { return parts_->admin; }
 

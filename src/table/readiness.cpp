@@ -105,6 +105,10 @@ void Readiness::take_as_whole() {
 }
 
 Readiness::Step Readiness::advance() {
+  // Nothing is left to decide, and only a gap that lasts matters.
+  if (stage_ == Stage::ready && whole_ && out_of_step_since_ == kNever && context_.now < looked_ + kLookAgain)
+    return Step::none;
+  looked_ = context_.now;
   out_of_step_since_ = in_step() ? kNever : std::min(out_of_step_since_, context_.now);
   if (!whole_ && caught_up() && in_step() && has_a_neighbours_word()) take_as_whole();
   if (!whole_) watch_reach();

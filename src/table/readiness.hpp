@@ -75,6 +75,7 @@ class Readiness {
   bool draining_ = false;
   Time since_;
   Duration stalled_before_{};
+  Time looked_;
   Time out_of_step_since_ = kNever;
   size_t expected_ = 2;
   bool was_whole_ = false;

@@ -94,16 +94,18 @@ Time Disk::due(const Files::value_type& named) {
   return (file.job || file.watched) && !file.found ? file.due : kNever;
 }
 
-// Every turn of the loop asks these two things, and should not have to visit the files for them.
+// Every turn of the loop asks these things, and should not have to visit the files for them.
 void Disk::take_stock() {
   next_ = &*std::ranges::min_element(files_, {}, due);
+  next_due_ = due(*next_);
+  // A look is a chore, which needs no wake-up of its own.
+  begin_from_ = next_due_ - (next_->second.job ? 0s : kLongestSleep);
   any_found_ = std::ranges::any_of(files_, [](const auto& named) { return named.second.found.has_value(); });
 }
 
 Time Disk::poll(Time now) {
-  if (worker_.busy() || next_ == nullptr) return kNever;
-  // A look is a chore, which needs no wake-up of its own.
-  if (due(*next_) > now + (next_->second.job ? 0s : kLongestSleep)) return due(*next_);
+  if (worker_.busy()) return kNever;
+  if (now < begin_from_) return next_due_;
   begin(*next_, now);
   return kNever;
 }

@@ -72,6 +72,8 @@ class Disk {
 
   Files files_;
   Files::value_type* next_ = nullptr;  // the first that is due
+  Time next_due_ = kNever;
+  Time begin_from_ = kNever;
   bool any_found_ = false;
   std::string running_;
   Time begun_;

@@ -33,6 +33,7 @@ StreamServer::StreamServer(EventLoop& loop, Fd listener, std::string_view termin
 }
 
 void StreamServer::accept() {
+  changed_ = true;
   Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (!socket) {
     // With no descriptor or memory to spare, the client stays in the queue and would wake the loop without
@@ -61,6 +62,7 @@ void StreamServer::close(Place connection) {
 }
 
 void StreamServer::serve(Place connection, bool woken) {
+  changed_ = true;
   if (!woken && connection->events == 0 && hung_up(connection->socket)) return close(connection);
   if (!connection->reply && !read(*connection)) return close(connection);
   if (connection->reply && !write(*connection)) close(connection);
@@ -116,18 +118,20 @@ void StreamServer::wake() {
 }
 
 Time StreamServer::poll(Time now) {
+  if (!std::exchange(changed_, false) && now < due_) return due_;
   if (now >= rest_until_) rest_until_ = kNever;
-  Time due = rest_until_;
+  due_ = rest_until_;
   for (auto next = connections_.begin(); next != connections_.end();) {
     const auto connection = next++;
     if (now >= connection->deadline || (connection->awaiting() && !write(*connection))) {
       close(connection);
     } else {
-      due = std::min(due, connection->deadline);
+      due_ = std::min(due_, connection->deadline);
+      changed_ |= connection->awaiting();
     }
   }
   listen_if_room();
-  return due;
+  return due_;
 }
 
 Fd listen_at_path(const std::string& path) {

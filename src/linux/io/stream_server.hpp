@@ -64,6 +64,8 @@ class StreamServer {
   std::list<Connection> connections_;
   Time rest_until_ = kNever;  // of the listener
   bool listening_ = true;
+  bool changed_ = false;  // or an answer is awaited, so that the next poll must visit the connections
+  Time due_ = kNever;
 };
 
 // For the daemon's user only. Takes the place of a socket that a killed daemon left.
