@@ -66,8 +66,8 @@ On seeds 9211 to 9213, after the rules above, each run with NAT had one new flow
 
 A `split` of 60,000 phones on 150 routers with 24 uplinks was squeezed into 210 s (seed 9202, one run). Tables were equal 11.4 s after the mend, where 0.5.1 took 17 to 18 on other seeds. The aim is 7 s, and `lease_known` broke 33 times.
 
-Squeezing also makes 66,000 far roams in 6 s. That broke `roam_reached` 19,254 times, with control at 64% of a link, where 0.5.1 broke it ten times on another seed. It is not traced.
-A guess is that for 5 s after a far roam, every new datagram flow crosses the district to the phone's last border.
+Squeezing also makes 66,000 far roams in 6 s. That broke `roam_reached` 19,254 times, with control at 64% of a link, where 0.5.1 broke it ten times on another seed.
+[Tours filled the links](bugs/tours-fill-the-links.md#after-a-burst-of-far-roams).
 
 ## What real daemons found
 

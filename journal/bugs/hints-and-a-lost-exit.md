@@ -7,6 +7,9 @@ A router now awaits no border that was already silent as the phone came (`call-r
 
 The first try awaited none that had *stopped* by then. A call can begin at a border whose daemon has stopped, and it then moved (`call-stays-while-restarts-cut-its-border-off`).
 
+**A hint that had begun to tour again did not wait.** A flow tours again when a border joins its stops, as one does when its exit comes and goes. If the exit was lost once more before the receipt, the call moved.
+It now waits for the last exit that it had, until that denies it (`call-stays-as-every-link-to-its-border-turns-thin-and-slow`, which fails on none of 300 seeds).
+
 ## Still open
 
 | Test | Trace |

@@ -22,3 +22,23 @@ The two narrowings were not measured apart. To ask the last router would be exac
 **What is left.** A phone that has roamed far across the cut waits until its router learns that its old border is gone. That took 3 to 5 s at 20 hops from the cut.
 
 **Work.** Each change of any border made every router plan anew for every phone, and read all its hints. It now does so for the phones that list that border, or for all if its best border has changed. The gain was not measured.
+
+## After a burst of far roams
+
+**Found by** the squeezed `split` of 60,000 phones on 150 routers (seed 9202), which has 66,000 far roams in 6 s. Its first 50 s are enough. 0.5.1 broke `roam_reached` about ten times, on another seed.
+
+**Cause.** For 5 s after a far roam, the old border is the home of new datagram flows, and the near one is listed for connections. A first datagram went to the old border, back to the near one, and to the old one again, and its receipt crossed once more.
+
+| Build | Breaks |
+|---|---|
+| As it was | 19,698 |
+| Without NAT | 21,071 |
+| With no doubtful arrivals | 19,147 |
+| The tour begins at the near border and ends at the old one; idle borders are asked after 10 s and not 15 | 8,737 |
+| The near border is left out until it can have datagram flows; the same asking (built) | 1,644, and 2,314 on a later base |
+| New connections take the old border too, and idle borders are asked each second | 622 |
+| Lists are forgotten at a roam, which is wrong | 240 |
+
+The second-last would keep a phone's TCP on a far border for good, just when it reconnects.
+
+**It is still open.** One crossing each way is what the design costs: a router cannot tell a new flow from one that the old border has. To avoid it, that border would have to send the phone's flows, or a filter of them, and forward tours to the near one until every router knew the new list.

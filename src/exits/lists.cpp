@@ -149,7 +149,10 @@ ExitList Lists::publish(Ipv4 address) {
 // One that is `needed` takes the place of one that is lost: for good if possible, or else the latest, which
 // has the youngest flows. If that returns with flows, it says so.
 bool Lists::add(Guest& guest, ExitId exit, bool needed) {
-  if (find(guest, ExitList::name_of(exit)) != nullptr) return true;
+  if (Listed* listed = find(guest, ExitList::name_of(exit))) {
+    listed->only_opens = listed->only_opens && !needed;
+    return true;
+  }
   const auto live = [&](const Listed& listed) { return is_live(listed); };
   if (!needed && (guest.list.size() >= ExitList::kMost - 1 ||
                   std::cmp_greater_equal(std::ranges::count_if(guest.list, live), kMostByChoice)))
@@ -165,7 +168,7 @@ bool Lists::add(Guest& guest, ExitId exit, bool needed) {
     guest.list.erase(lost);
   }
   const bool is_router = guest.doubt.until == kNever;
-  guest.list.push_back({ExitList::name_of(exit), is_router ? Time::min() : kNever, context_.now});
+  guest.list.push_back({ExitList::name_of(exit), is_router ? Time::min() : kNever, context_.now, !needed});
   guest.ask_at = std::min(guest.ask_at, context_.now + kSpread);
   return true;
 }
@@ -241,6 +244,14 @@ Stops Lists::stops_for(Ipv4 address, Guest& guest, bool v4) {
   stops.opens = stops.opens.value_or(stops.borders.front());
   stops.listed = stops.borders.size();
   stops.alone = outlook_.alone() && stops.borders.size() == 1;
+  // After a far roam, a tour by the near border would cross the district three times in place of once.
+  if (stops.listed == 2 && stops.opens == stops.borders.back() && guest.doubt.until <= context_.now) {
+    const Listed* near = find(guest, ExitList::name_of(*stops.opens));
+    if (near != nullptr && near->only_opens && near->spread_at > context_.now) {
+      stops.borders.pop_back();
+      stops.listed = 1;
+    }
+  }
   if (starting.empty() && (guest.doubt.until <= context_.now || !unattended.empty())) return stops;
   std::vector<std::pair<uint32_t, ExitId>> nearest;
   for (const mesh::Borders::Entry& entry : borders_.all()) {

@@ -54,6 +54,7 @@ class Lists {
     Name name = 0;
     Time spread_at = kNever;  // when every router must have heard that it is listed
     Time chosen;              // when it last took new flows, or had to stand for a border that has some
+    bool only_opens = false;  // this router has listed it for new connections, and it has had no other flows
   };
 
   // Which borders a list may lack. A flow that no listed one has tours the nearest of those too.

@@ -61,7 +61,7 @@ class Lists : public testing::Test, table::Table::Observer {
 TEST_F(Lists, ABorderTakesDatagramFlowsOnlyOnceEveryRouterKnowsThatItIsListed) {
   EXPECT_EQ(arrive(list_of({4})), list_of({4, 0}));
   run(4s);
-  EXPECT_THAT(stops().borders, ElementsAre(hardware_of(4), hardware_of(0)));
+  EXPECT_THAT(stops().borders, ElementsAre(hardware_of(4)));
   EXPECT_EQ(stops().opens, hardware_of(0));
   run(2s);
   EXPECT_THAT(stops().borders, ElementsAre(hardware_of(0), hardware_of(4)));
