@@ -19,7 +19,8 @@ std::span<const Anchor> Routes::note_run(Anchor anchor) {
   if (route.run == Run::unnoted)
     runs_.insert(std::ranges::lower_bound(runs_, id_of(anchor), {}, id_of), anchor);
   const auto box_of = [&](Anchor run) { return id_of(run).hardware(); };
-  const std::span<const Anchor> runs = std::ranges::equal_range(runs_, box_of(anchor), {}, box_of);
+  const std::span<const Anchor> runs(std::ranges::lower_bound(runs_, box_of(anchor), {}, box_of),
+                                     std::ranges::upper_bound(runs_, box_of(anchor), {}, box_of));
   for (const Anchor run : runs) routes_[run].run = runs.size() == 1 ? Run::only : Run::one_of_several;
   return runs;
 }
