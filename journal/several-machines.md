@@ -117,3 +117,16 @@ full-size runs before the final ones, apart from the power cuts.
 | `ferry` and `storm`, seed 707 | 8a85555 | Held. |
 | `arrivals`, seeds 821 to 824, on four machines with real disks and default probes, and no cut | ac63c89 | All void: the crowd falls mostly on one machine, which already has 300 routers. 821 broke nothing. 822 and 823 broke `roam_reached` and `small_fragment`. 824 broke six checks, with 219 duplicate addresses. None was traced. |
 | `split --seed 810` | ac63c89 | Stopped after five minutes, for newer code. |
+
+## Repeats fed a collapse
+
+A `churn` on 20 machines sent 17.8 million repeats for 4.4 million letters. Every parcel that lacked a receipt went again each 25 ms, so a machine that fell that far behind got its whole window again and again.
+
+| Option | Verdict |
+|---|---|
+| TCP | It waits 200 ms to repeat a last segment, and the clocks need datagrams anyway. |
+| A timeout that doubles | It still repeats a window that is only late, and makes a real loss later. |
+| **Repeat only what is known to be lost** | A receipt lists what has come, and says when the last datagram heard had left. A parcel that left 4 ms before that is lost. That margin doubles with each repeat, and a sender asks for receipts ever more seldom. |
+
+Two machines on one loopback ran `churn --routers 16 --phones 400 --peak-rate 100`, behind a queue that passed 6 Mbit/s, which is less than they needed. Repeats fell from 880,102 to 220, and the round trip from 5.7 s to 0.6 s.
+Both runs were void, as they should be. It has not run on 20 machines.

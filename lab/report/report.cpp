@@ -144,8 +144,7 @@ void add_figures(Json& report, const Scenario& scenario, const Verdict& verdict)
 Json json_of(const std::vector<Work>& work) {
   Json json;
   for (size_t effort = 0; effort < kEffortNames.size() && !work.empty(); ++effort) {
-    std::vector<uint64_t> counts;
-    for (const Work& second : work) counts.push_back(second.counts[effort]);
+    std::vector<uint64_t> counts = by_second(work, effort);
     const auto worst = std::ranges::max_element(counts);
     json[std::string(kEffortNames[effort])] = {{"total", std::reduce(counts.begin(), counts.end())},
                                                {"worst", *worst},

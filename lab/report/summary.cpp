@@ -194,8 +194,7 @@ void print_work(std::ostream& out, const std::vector<Work>& work) {
   out << '\n';
   fmt::print(out, kRow, "Work of all routers", "In all", "Median second", "Worst second", "From");
   for (size_t effort = 0; effort < kEffortNames.size(); ++effort) {
-    std::vector<uint64_t> counts;
-    for (const Work& second : work) counts.push_back(second.counts[effort]);
+    std::vector<uint64_t> counts = by_second(work, effort);
     const auto worst = std::ranges::max_element(counts) - counts.begin();
     std::ranges::sort(counts);
     fmt::print(out, kRow, kEffortNames[effort], std::reduce(counts.begin(), counts.end()),

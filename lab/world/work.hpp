@@ -2,7 +2,9 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 #include <string_view>
+#include <vector>
 
 namespace tidemesh::lab {
 
@@ -37,5 +39,12 @@ struct Work {
     return *this;
   }
 };
+
+inline std::vector<uint64_t> by_second(std::span<const Work> work, size_t effort) {
+  std::vector<uint64_t> counts;
+  counts.reserve(work.size());
+  for (const Work& second : work) counts.push_back(second.counts.at(effort));
+  return counts;
+}
 
 }  // namespace tidemesh::lab
