@@ -54,7 +54,9 @@ Both scenarios therefore use an `expect` line. The lab also took every short ACK
 If the granter's disk hung, one other router's stood in, and a second got only 1 s. The loss of that one disk in a blackout gave a duplicate (`only-disk-that-saved-a-renewal-is-lost`).
 The rule now has no such case: an ACK needs two disks, unless its router is alone. So where only one disk in reach works, renewals go unanswered at every router, as they already did at that disk's own.
 
-That scenario then met a second hole. The reconnecting phone was told the time of another router's renewal, which had no witness. A router now takes another's claim to be on two disks only once its own disk has it, and not if that stood in. Otherwise it tells 30 s at most.
+A search then waited 16 s for a second disk though the router's own had recovered (`--delays --most-routers 5` 2200087), so it now tries that again each second.
+
+The first scenario met a second hole too. The reconnecting phone was told the time of another router's renewal, which had no witness. A router now takes another's claim to be on two disks only once its own disk has it, and not if that stood in. Otherwise it tells 30 s at most.
 To tell the claim's earlier end would be exact, but the table drops that, and a first lease has none. To flood a claim again once it is witnessed would double the flood.
 
 ## Starved routers

@@ -51,9 +51,16 @@ void Witness::save_anywhere(const Claim& record, Done done) {
   Search& search = searches_.at(number);
   search.first = Search::First::saving;
   context_.after(search.retry, kSlowDisk, [=, this] { ask(number); });
-  store_.save(record, [=, this](bool saved) {
+  save_here(number);
+}
+
+void Witness::save_here(uint32_t number) {
+  Search& search = searches_.at(number);
+  search.save_again = kNever;
+  store_.save(search.record, [=, this](bool saved) {
     const auto found = searches_.find(number);
     if (found == searches_.end()) return;
+    if (!saved) found->second.save_again = context_.now + kSlowDisk;
     if (found->second.first == Search::First::saved) return saved ? finish(number, true) : void();
     found->second.first = Search::First::failed;
     saved ? on_first_copy(number) : ask(number);
@@ -117,7 +124,11 @@ void Witness::ask(uint32_t number) {
     return search.first == Search::First::saved ? finish(number, true) : give_up(number);
   // One at a time, since each copy costs a page of flash.
   std::vector<Anchor> nearest = candidates(search.stand_in ? SIZE_MAX : search.tries);
-  if (search.stand_in) std::erase(nearest, *search.stand_in);
+  if (search.stand_in) {
+    std::erase(nearest, *search.stand_in);
+    // This router's own disk may have recovered, and be the only other.
+    if (search.save_again <= context_.now) save_here(number);
+  }
   Duration wait = kLinkWait / 8;
   if (!nearest.empty()) {
     const Anchor witness = nearest[search.tries % nearest.size()];

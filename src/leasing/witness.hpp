@@ -65,10 +65,12 @@ class Witness {
     // While the record is on no disk yet: how this router's own stands.
     enum class First : uint8_t { saved, saving, failed } first = First::saved;
     std::optional<Anchor> stand_in;  // it has the first copy
+    Time save_again = kNever;        // on this router's own disk, which has failed to
     Timer retry;
   };
 
   void start_again();
+  void save_here(uint32_t number);
   std::vector<Anchor> candidates(size_t tries) const;
   void ask(uint32_t number);
   void give_up(uint32_t number);
