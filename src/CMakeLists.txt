@@ -77,6 +77,15 @@ if(TIDEMESH_STATIC)
   target_link_libraries(tidemeshd PRIVATE tidemesh_core -l:libbpf.a -l:libelf.a -l:libhogweed.a -l:libgmp.a
     -l:libnettle.a -l:libb2.a -l:libz.a
     -static-libstdc++ -static-libgcc -Wl,--as-needed -Wl,-z,now -Wl,-z,pack-relative-relocs)
+  # A daemon wakes with a cold cache, so the functions that its turns run lie side by side.
+  set(hot_list ${PROJECT_SOURCE_DIR}/packaging/hot-functions.txt)
+  set(hot_script ${CMAKE_CURRENT_BINARY_DIR}/hot-functions.ld)
+  file(READ ${hot_list} hot)
+  string(REGEX REPLACE "([^\n]+)" "*(.text.\\1*)" hot "${hot}")
+  file(GENERATE OUTPUT ${hot_script} CONTENT "SECTIONS { .text.hot : {\n${hot}} } INSERT BEFORE .text;\n")
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${hot_list})
+  set_property(TARGET tidemeshd PROPERTY LINK_DEPENDS ${hot_script})
+  target_link_options(tidemeshd PRIVATE -ffunction-sections -T${hot_script})
 endif()
 
 add_executable(tidemeshctl ctl/main.cpp ctl/report.cpp ctl/signer.cpp ctl/tables.cpp ctl/updates.cpp)
