@@ -127,12 +127,18 @@ Tracer::Step Admin::step_to_phone(Ipv4 address, bool v4) const {
   const std::vector<LeaseView> leases = views.leases(address);
   const std::optional<LocationView> location = leases.empty() ? std::nullopt : leases.front().location;
   if (!location) return step_on_credit(address);
-  if (!location->here) return {Hop::Outcome::no_route, location->router.hardware(), location->via};
+  const Place place{location->router, location->version, static_cast<uint32_t>(location->age.count())};
+  if (!location->here)
+    return {.outcome = Hop::Outcome::no_route,
+            .toward = location->router.hardware(),
+            .via = location->via,
+            .place = place};
   const std::optional<Mac> phone = served_at(address);
-  if (!phone) return {Hop::Outcome::phone_gone};
+  if (!phone) return {.outcome = Hop::Outcome::phone_gone, .place = place};
   Tracer::Step step{.outcome = Hop::Outcome::delivers,
                     .exits = exits_of(address),
-                    .reception = installation.reception(*phone)};
+                    .reception = installation.reception(*phone),
+                    .place = place};
   const ExitPlan* plan = views.plan_of(address);
   if (const auto used = exits_of(address, v4);
       plan != nullptr && !plan->at(v4 ? 1 : 0).alone && !used.empty())

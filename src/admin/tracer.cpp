@@ -34,6 +34,12 @@ const Hop* complete(Path& path, uint32_t first) {
 
 }  // namespace
 
+LeaseView Trace::updated(LeaseView lease) const {
+  if (lease.location && place.version > lease.location->version)
+    lease.location = {place.router, place.version, Seconds(place.age_s), false, lease.location->via};
+  return lease;
+}
+
 std::shared_ptr<const Trace> Tracer::begin(Trace wanted, Duration limit, size_t most_running) {
   auto trace = std::make_shared<Trace>(std::move(wanted));
   trace->finished = running_.size() >= most_running;
@@ -63,9 +69,17 @@ void Tracer::send(uint32_t number) {
 }
 
 void Tracer::follow(Probe probe) {
-  const Step step = look_up_(probe);
+  Step step = look_up_(probe);
+  if (step.place.version >= probe.place.version) {
+    probe.place = step.place;
+  } else if (probe.place.router != context_.id) {
+    const auto next = mesh_.next_hop(mesh_.find(probe.place.router).value_or(kMaxAnchors));
+    step = {Hop::Outcome::no_route, probe.place.router.hardware(),
+            next ? std::optional(speaker_.next_hop(*next)) : std::nullopt};
+  }
   Report report{probe.origin, probe.trace, probe.distance, probe.leg};
   report.guest = step.guest;
+  report.place = probe.place;
   Hop& hop = report.hop;
   hop = {context_.id.hardware(),
          context_.settings.name,
@@ -87,6 +101,7 @@ void Tracer::follow(Probe probe) {
   if (!next) return;
   probe.leg = *next;
   probe.distance = 0;
+  probe.place = {};
   probe.wrapped_for = step.wraps_for;
   follow(probe);
 }
@@ -106,6 +121,7 @@ void Tracer::on_report(const Report& report) {
   if (report.leg > trace.last_leg) return;
   trace.paths.at(static_cast<size_t>(report.leg)).hops[report.distance] = report.hop;
   if (report.guest) trace.guest = report.guest;
+  if (report.leg == Leg::to_phone && report.place.version > trace.place.version) trace.place = report.place;
   size_t whole = 0;
   uint32_t first = context_.id.hardware();
   for (std::optional leg = Leg::to_phone; leg;) {

@@ -2,6 +2,7 @@
 
 #include "admin/channels.hpp"
 #include "admin/reception.hpp"
+#include "core/views.hpp"
 
 namespace tidemesh::admin {
 
@@ -44,6 +45,14 @@ struct Hop {
 // From the router that asks to the phone, from there to the phone's busiest exit, and back to the phone.
 enum class Leg : uint8_t { to_phone, out, back };
 
+// A location, as a probe carries it in place of a packet's stamp. Far tables may have an older one.
+struct Place {
+  RouterId router;
+  uint32_t version = 0;  // 0 for none
+  uint32_t age_s = 0;
+  auto fields() { return std::tie(router, version, age_s); }
+};
+
 struct Path {
   std::map<uint8_t, Hop> hops;  // by distance; a gap is a router that did not answer
   bool loops = false;
@@ -52,12 +61,16 @@ struct Path {
 struct Trace {
   const Path& path(Leg leg) const { return paths.at(static_cast<size_t>(leg)); }
 
+  // With the true router, if this one's table is behind.
+  LeaseView updated(LeaseView lease) const;
+
   Ipv4 address;
   Leg last_leg{};
   bool v4 = true;  // the family whose way out it follows
   std::array<Path, 3> paths;
   bool finished = false;
   std::optional<Mac> guest;  // the phone that is served on credit at the address
+  Place place;               // the latest on the way to the phone
 };
 
 // Follows a phone's packets. A probe goes from router to router as they would, and each reports.
@@ -77,7 +90,10 @@ class Tracer {
     Leg last_leg{};
     std::optional<ExitId> wrapped_for;  // on the way out; with none it follows the default route
     bool v4 = true;
-    auto fields() { return std::tie(origin, trace, address, distance, leg, last_leg, wrapped_for, v4); }
+    Place place;
+    auto fields() {
+      return std::tie(origin, trace, address, distance, leg, last_leg, wrapped_for, v4, place);
+    }
   };
   struct Report {
     static constexpr Topic kTopic = Topic::report;
@@ -88,7 +104,8 @@ class Tracer {
     Hop hop;
     uint8_t hops_left = 255;
     std::optional<Mac> guest;
-    auto fields() { return std::tie(origin, trace, distance, leg, hop, hops_left, guest); }
+    Place place;
+    auto fields() { return std::tie(origin, trace, distance, leg, hop, hops_left, guest, place); }
   };
   using Message = std::variant<Probe, Report>;
 
@@ -101,6 +118,7 @@ class Tracer {
     std::optional<ExitId> wraps_for;  // most packets of the phone that it delivers to
     std::optional<Mac> guest;
     std::optional<Reception> reception;
+    Place place;
   };
 
   Tracer(Context& context, const babel::Speaker& speaker, const mesh::Mesh& mesh, Channels& channels,

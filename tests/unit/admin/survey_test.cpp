@@ -211,6 +211,24 @@ TEST(Trace, ShowsThePathAndEachWayThatItCanFail) {
   EXPECT_EQ(trace.hops.at(0).next, hardware_of(69));
 }
 
+TEST(Trace, FollowsTheLatestLocationThatItMeetsAndSaysWhichThatIs) {
+  AdminNet net = town(10, 1);
+  for (size_t i = 0; i < net.size(); ++i) {
+    const bool told = i == 4 || i == 9;
+    net[i].phone_at = net.context(told ? 9 : 4).id;
+    auto& leases = net[i].admin.views.leases;
+    leases = [unversioned = leases, told](Ipv4 address) {
+      std::vector<LeaseView> views = unversioned(address);
+      views.at(0).location->version = told ? 2 : 1;
+      return views;
+    };
+  }
+  const auto glance = net[0].admin.tracer.glance({});
+  ASSERT_TRUE(net.run_until([&] { return glance->finished; }, 1s));
+  EXPECT_EQ(glance->path(admin::Leg::to_phone).hops.at(9).outcome, Hop::Outcome::delivers);
+  EXPECT_EQ(glance->updated(net[0].admin.views.leases({}).at(0)).location->router, net.context(9).id);
+}
+
 TEST(Trace, GoesOnToThePhonesBusiestExitThoughAnotherIsNearerAndComesBack) {
   AdminNet net = town(10, 1);
   for (size_t i = 0; i < net.size(); ++i) net[i].phone_at = net.context(2).id;
