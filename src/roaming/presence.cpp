@@ -500,7 +500,7 @@ void Presence::announce(Station& station, Ipv4 address) {
     if (station.use.ipv6_only() && station.on_credit(address)) probes_.once(station, address);
   }
   const Move move = table_.publish_location(address, best.version, context_.now - seen, tag,
-                                            helpers_.exits.publish(address));
+                                            helpers_.exits.publish(address), station.came != kNever);
   // The old router knows a winner that has not come here yet.
   if (!winner_unheard) station.came_from = before.known() ? before.anchor : kSelf;
   const Time came = std::exchange(station.came, kNever);

@@ -95,9 +95,8 @@ bool CatchUp::is_absent(Anchor origin) const {
   return origin != kSelf && !flood_.next_hop(origin) && table_.mark({origin, kLocations}) > 0;
 }
 
-// A merge that breaks off leaves marks that cover skipped locations, whose successors never came. So do
-// local ones whose router is lost. No later pull asks for those, and their router cannot repeat them while it
-// is away.
+// A merge that breaks off leaves marks that cover skipped locations, whose successors never came. No later
+// pull asks for those, and their router cannot repeat them while it is away.
 void CatchUp::compare_absent() {
   const auto& neighbours = flood_.neighbours();
   if (behind_ > 0 || neighbours.empty()) return;

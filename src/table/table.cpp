@@ -242,6 +242,13 @@ void Table::append(const Move& move) {
   merge(move);
 }
 
+void Table::take_early(const Move& move) {
+  const Location current = location(move.address);
+  if (move.seq <= recent_.mark(move.anchor) && !move.is(current) && beats(move, current))
+    recent_.on_filled_in(move.anchor);
+  merge(move);
+}
+
 void Table::advance(LogId log, Mark mark) {
   log.lane == kLocations ? recent_.advance(log.origin, mark) : log_of(log).advance(mark);
 }
@@ -349,8 +356,7 @@ bool Table::fill_in(Anchor origin, const Run& run) {
     if (move.seq > mark(log) || move.is(current) || !beats(move, current) ||
         abandoned(move.address, {.version = move.version}))
       continue;
-    recent_.on_filled_in(origin);
-    merge(move);
+    take_early(move);
     filled = true;
   }
   return filled;
@@ -382,7 +388,7 @@ void Table::end_disk() {
 }
 
 Move Table::publish_location(Ipv4 address, Stamp above, Duration age, PhoneTag phone,
-                             std::optional<ExitList> exits) {
+                             std::optional<ExitList> exits, bool arrived) {
   const LogId log{kSelf, kLocations};
   // A sleeper may have been seen long ago, but its location must not be retired as it arrives.
   age = std::min<Duration>(age, context_.settings.lease / 2);
@@ -390,7 +396,7 @@ Move Table::publish_location(Ipv4 address, Stamp above, Duration age, PhoneTag p
   const Location before = location(address);
   const Stamp version = std::max({clock_.ago(age), above + 1, before.version + 1});
   Move move{address, version, kSelf, mark(log) + 1, phone, exits.value_or(before.exits)};
-  if (walked) move.walked = walked(move, before);
+  if (walked && arrived) move.walked = walked(move, before);
   append(move);
   observer_.on_published(log.lane);
   return move;

@@ -66,9 +66,10 @@ class Table {
   void say(Word word);
   // All that the disk held has been published.
   void end_disk();
-  // `age` is how long ago the phone was seen. Without `exits`, it keeps those of the last location.
+  // `age` is how long ago the phone was seen. Without `exits`, it keeps those of the last location. A
+  // route that is taken back for a phone that has not `arrived` is no roam, and never local.
   Move publish_location(Ipv4 address, Stamp above, Duration age = {}, PhoneTag phone = kFirmHolder,
-                        std::optional<ExitList> exits = {});
+                        std::optional<ExitList> exits = {}, bool arrived = true);
   // Publishes a local location again for all, if it is still in force.
   void spread(Ipv4 address, Stamp version);
   // Is asked about each location that this router is about to publish.
@@ -79,8 +80,8 @@ class Table {
   // It must come after mark().
   void append(const Move& move);
   void advance(LogId log, Mark mark);
-  // Takes a location ahead of its log.
-  void take_early(const Move& move) { merge(move); }
+  // Takes a location outside its log, and leaves the mark as it is.
+  void take_early(const Move& move);
   // Takes the locations of a run that mark() already covers, but that were skipped. False if it had none.
   bool fill_in(Anchor origin, const Run& run);
   // Takes a claim ahead of its log, whose copy will replace it. False if nothing has changed.

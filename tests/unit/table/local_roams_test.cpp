@@ -95,7 +95,21 @@ TEST_F(LocalRoams, OfARouterThatDiesReachTablesThatHadSkippedThem) {
   net.run(2s);
   ASSERT_FALSE(names(kFar, 0));
   net.kill(0);
-  EXPECT_TRUE(net.run_until([&] { return names(kFar, 1); }, 8s));
+  EXPECT_TRUE(net.run_until([&] { return names(kFar, 1); }, 4s));
+  for (size_t i = 1; i < net.size(); ++i) EXPECT_EQ(net.context(i).counters["logs_filled_in"], 0U) << i;
+}
+
+TEST_F(LocalRoams, AreNotRoutesThatAreTakenBack) {
+  net[1].table.publish_location(address, 0, {}, table::kFirmHolder, {}, false);
+  EXPECT_TRUE(net.run_until([&] { return net.settled(1); }, 2s));
+}
+
+TEST_F(LocalRoams, ALocationWhoseLogNeverComesReachesEveryTable) {
+  const Anchor origin = net.peek(1).mesh.find(net.context(0).id).value();
+  const table::Move move{address, net.peek(1).table.clock().now(), origin, 5};
+  ASSERT_TRUE(net[1].flood.take_early(net.peek(1).mesh.next_hop(origin).value(), move));
+  net.kill(0);
+  EXPECT_TRUE(net.run_until([&] { return names(kFar, 1); }, 4s));
 }
 
 }  // namespace
