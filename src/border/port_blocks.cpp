@@ -3,6 +3,7 @@
 #include "admin/management.hpp"
 #include "linux/io/nft.hpp"
 #include "linux/kernel/interfaces.hpp"
+#include "linux/kernel/links.hpp"
 #include "linux/kernel/networks.hpp"
 #include "linux/kernel/sysctls.hpp"
 #include "linux/kernel/tracked_entry.hpp"
@@ -59,6 +60,20 @@ bool is_long_idle(const Attributes& entry, std::span<const int64_t> timeouts) {
          std::ranges::none_of(timeouts, has_just_begun);
 }
 
+std::pair<Ipv4, uint16_t> destination_of(const Attributes& tuple) {
+  return {{Reader(tuple.nested(CTA_TUPLE_IP).bytes(CTA_IP_V4_DST)).u32()},
+          Reader(tuple.nested(CTA_TUPLE_PROTO).bytes(CTA_PROTO_DST_PORT)).u16()};
+}
+
+std::set<Ipv4> own_addresses() {
+  std::set<Ipv4> addresses;
+  Netlink netlink(0, NETLINK_ROUTE);
+  for (const LinkAddress& each : read_addresses(netlink)) {
+    if (each.address.v4 && each.address.bytes[0] != IN_LOOPBACKNET) addresses.insert(each.address.ipv4());
+  }
+  return addresses;
+}
+
 }  // namespace
 
 std::string port_blocks_table(const std::string& uplink, const Surroundings& surroundings) {
@@ -95,17 +110,24 @@ std::vector<PortUse> read_port_uses(const Pool& pool) {
   for (const std::string name : {"established", "unacknowledged", "max_retrans", "close_wait"})
     timeouts.push_back(std::stoll(Sysctls().read("netfilter/nf_conntrack_tcp_timeout_" + name)));
   std::vector<PortUse> uses;
+  const std::set<Ipv4> own = own_addresses();
+  const auto note_if_own = [&](const Attributes& tuple) {
+    const auto [address, port] = destination_of(tuple);
+    if (PortUse::in_block(port) && own.contains(address)) uses.push_back({address, port, address});
+  };
   const auto on_entry = [&](const nfgenmsg&, const Attributes& entry) {
+    if (is_long_idle(entry, timeouts)) return;
     const Attributes back = entry.nested(CTA_TUPLE_REPLY);
-    const uint16_t port = Reader(back.nested(CTA_TUPLE_PROTO).bytes(CTA_PROTO_DST_PORT)).u16();
-    if (port == 0 || (Reader(entry.bytes(CTA_STATUS)).u32() & IPS_SRC_NAT) == 0 ||
-        is_long_idle(entry, timeouts))
-      return;
+    const uint32_t status = Reader(entry.bytes(CTA_STATUS)).u32();
+    // A stranger's packet that had no answer is no use of a port.
+    if ((status & IPS_SEEN_REPLY) != 0) note_if_own(entry.nested(CTA_TUPLE_ORIG));
+    if ((status & IPS_SRC_NAT) == 0) return note_if_own(back);
+    const auto [outer, port] = destination_of(back);
+    if (port == 0) return;
     const Ipv4 inner{Reader(entry.nested(CTA_TUPLE_ORIG).nested(CTA_TUPLE_IP).bytes(CTA_IP_V4_SRC)).u32()};
+    if (inner == outer) return note_if_own(back);
     const Ipv4 alike = pool.at(inner.value % pool.size());
-    uses.push_back({{Reader(back.nested(CTA_TUPLE_IP).bytes(CTA_IP_V4_DST)).u32()},
-                    PortUse::first_with(port),
-                    inner == stand_in_for(alike) ? alike : inner});
+    uses.push_back({outer, PortUse::first_with(port), inner == stand_in_for(alike) ? alike : inner});
   };
   Netlink(0, NETLINK_NETFILTER).dump<nfgenmsg>(kGetTracked, on_entry, {.nfgen_family = AF_INET});
   std::ranges::sort(uses);

@@ -14,7 +14,8 @@ inline constexpr size_t kPortBlocks = (kFirstShared - kFirstInBlocks) / kPortsIn
 // The table kPortsTable, in nft's language. Loading it again takes no block from a phone.
 std::string port_blocks_table(const std::string& uplink, const Surroundings& surroundings);
 
-// A block or a shared port, and an address that is translated to it.
+// A block or a shared port, and an address that is translated to it. Or one port that the border itself uses,
+// which may lie in any block: `inner` is then `outer`.
 struct PortUse {
   static bool in_block(uint16_t port) { return port >= kFirstInBlocks && port < kFirstShared; }
   static uint16_t first_with(uint16_t port) { return in_block(port) ? port - port % kPortsInBlock : port; }

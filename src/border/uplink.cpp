@@ -50,6 +50,7 @@ void Uplink::configure(const Settings& settings, BorderPolicy policy, UplinkChec
   list_peers();
   check_ = std::move(check);
   for (Family& family : families_) {
+    family.due = std::min(family.due, os::now() + check_.interval);
     const bool named = std::ranges::count(check_.targets, family.source.v4, &Prefix::v4) != 0;
     const auto unnamed = [&](const Prefix& host) {
       return host.length != 0 && std::ranges::count(check_.targets, host) == 0;

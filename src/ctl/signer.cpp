@@ -173,18 +173,16 @@ std::vector<Json> Signer::order(Json request) const {
 
 std::vector<Json> Signer::set(const Json& request) const {
   const std::vector<records::SingleSetting> fresh = shell::singles_to_set(request);
+  // It must be later than all that it may replace, even if their signer's clock was ahead.
   const auto is_replaced = [&](const records::SingleSetting& old) {
-    return old.pattern == fresh.front().pattern;
+    return std::ranges::count(fresh, old.key, &records::SingleSetting::key) != 0;
   };
   Duration now = std::chrono::floor<std::chrono::milliseconds>(shell::wall_now().time_since_epoch());
   for (const auto& [subject, old] : singles_in(known_records(), key_, is_replaced))
     now = std::max(now, old.signed_at + 1ms);
   if (now >= records::kLastReading) refuse("the clock of the computer that signs is not set");
   std::vector<Json> answer = ask(request);
-  const auto takes_back = [](const records::SingleSetting& single) { return single.value.empty(); };
-  if (answer.at(0).at("in_reach") == 0 && answer[0].at("unheard") == 0 &&
-      !std::ranges::all_of(fresh, takes_back))
-    refuse("no router is known here by a name like '{}'; `routers` lists them", fresh.front().pattern);
+  if (answer.at(0).contains("idle")) refuse("{}", answer[0]["idle"].get<std::string>());
   std::vector<Record> all;
   for (const records::SingleSetting& single : fresh)
     std::ranges::copy(records::settings_records({now, single.text()}, single.subject()),

@@ -463,11 +463,14 @@ void read_keys_to_set(const ConfigFile& file, Config& config) {
   config.file = std::make_shared<const ConfigFile>(file);
 }
 
+std::pair<size_t, bool> narrowness_of(const std::string& pattern) {
+  const size_t fixed = std::ranges::count_if(pattern, [](char each) { return each != '*' && each != '?'; });
+  return {fixed, fixed == pattern.size()};
+}
+
 // The less a pattern leaves open, the more it counts, and among equals the later.
 auto rank_of(const records::SingleSetting& single) {
-  const size_t fixed =
-      std::ranges::count_if(single.pattern, [](char each) { return each != '*' && each != '?'; });
-  return std::tuple(fixed, fixed == single.pattern.size(), single.signed_at, single.pattern);
+  return std::tuple(narrowness_of(single.pattern), single.signed_at, single.pattern);
 }
 
 // As they are for a router of that name.
@@ -572,6 +575,16 @@ Config with_district_settings(Config config, const records::DistrictSettings& di
 
 bool matches(const std::string& pattern, const std::string& name) {
   return fnmatch(pattern.c_str(), name.c_str(), FNM_NOESCAPE) == 0;
+}
+
+const records::SingleSetting* overriding(const records::DistrictSettings& district,
+                                         const records::SingleSetting& fresh, const std::string& name) {
+  for (const auto& [subject, other] : district.singles) {
+    if (other.key == fresh.key && !other.value.empty() && matches(other.pattern, name) &&
+        narrowness_of(other.pattern) > narrowness_of(fresh.pattern))
+      return &other;
+  }
+  return nullptr;
 }
 
 bool may_cut_off(std::string_view key) { return std::ranges::count(kKeysOnTrial, key) != 0; }

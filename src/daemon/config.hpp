@@ -71,6 +71,9 @@ Config with_district_settings(Config config, const records::DistrictSettings& di
 
 // As a shell's wildcards do.
 bool matches(const std::string& pattern, const std::string& name);
+// A setting that would count before the fresh one at a router of that name, or null.
+const records::SingleSetting* overriding(const records::DistrictSettings& district,
+                                         const records::SingleSetting& fresh, const std::string& name);
 bool may_cut_off(std::string_view key);
 // Throws std::invalid_argument if a router with this one's file could not obey the district, whose settings
 // include the fresh ones.

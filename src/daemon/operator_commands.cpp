@@ -29,6 +29,36 @@ Mac mac_in(const Json& request) {
   return *phone;
 }
 
+// Counts the routers that will follow any of the fresh settings. "idle" says why one would hold nowhere.
+Json reach_of(const std::vector<records::SingleSetting>& fresh, const records::DistrictSettings& district,
+              const Roster::List& routers) {
+  Json reach;
+  std::map<uint32_t, bool> up_by_follower;
+  for (const records::SingleSetting& single : fresh) {
+    std::string why_not =
+        fmt::format("no router is known here by a name like '{}'; `routers` lists them", single.pattern);
+    bool holds = single.value.empty();
+    for (const Roster::Entry& entry : routers.entries) {
+      if (!matches(single.pattern, entry.row.name)) continue;
+      if (const records::SingleSetting* other = overriding(district, single, entry.row.name)) {
+        why_not = fmt::format("{} would hold nowhere, since its value for '{}' counts first", single.key,
+                              other->pattern);
+      } else if (single.key.starts_with("uplink") && !routers.border_names.contains(entry.row.hardware)) {
+        why_not = fmt::format("{} would hold nowhere, since no border has a name like '{}'", single.key,
+                              single.pattern);
+      } else {
+        holds = true;
+        up_by_follower[entry.row.hardware] = entry.up;
+      }
+    }
+    if (!holds) reach["idle"] = why_not;
+  }
+  const size_t in_reach = std::ranges::count_if(up_by_follower, [](const auto& each) { return each.second; });
+  reach["in_reach"] = in_reach;
+  reach["unheard"] = up_by_follower.size() - in_reach;
+  return reach;
+}
+
 std::string too_many_borders() {
   return fmt::format(
       "the district already has {} borders, which is the most, so this uplink is not used until one leaves",
@@ -243,15 +273,8 @@ Reply OperatorCommands::check_set(const Json& request) {
     throw std::invalid_argument(
         fmt::format("the district has {} settings, which is the most", records::SingleSetting::kMost));
   check_singles(config_, district, fresh);
-  return surveyed(false, [this, pattern = fresh.at(0).pattern] {
-    Json counts{{"in_reach", 0}, {"unheard", 0}};
-    const std::shared_ptr<const Roster::List> list = roster_.list();
-    for (const Roster::Entry& entry : list->entries) {
-      if (matches(pattern, entry.row.name))
-        ++counts[entry.up ? "in_reach" : "unheard"].get_ref<Json::number_integer_t&>();
-    }
-    return one_object(counts);
-  });
+  return surveyed(false,
+                  [this, district, fresh] { return one_object(reach_of(fresh, district, *roster_.list())); });
 }
 
 Reply OperatorCommands::ban(const Json& request) {

@@ -6,7 +6,9 @@
 namespace tidemesh::shell {
 namespace {
 
-void search_file(const HistoryFile& file, const std::string& name, WallTime time, PortFindings& found) {
+void search_file(const HistoryFile& file, Ipv4 address, uint16_t port, WallTime time, PortFindings& found) {
+  const std::string block = port_in_line(address, os::PortUse::first_with(port));
+  const std::string own = port_in_line(address, port) + to_string(address);
   std::vector<std::pair<bool, Ipv4>> unsealed;
   std::map<Ipv4, WallTime> open;
   WallTime sealed = WallTime::min();
@@ -20,8 +22,10 @@ void search_file(const HistoryFile& file, const std::string& name, WallTime time
   };
   file.read(
       [&](std::string_view, std::string_view rest) {
-        if (!sound || !rest.substr(1).starts_with(name)) return;
-        if (const auto inner = parse_ipv4(rest.substr(1 + name.size())))
+        if (!sound) return;
+        if (rest.substr(1) == own) return void(unsealed.emplace_back(rest[0] == '+', address));
+        if (!rest.substr(1).starts_with(block)) return;
+        if (const auto inner = parse_ipv4(rest.substr(1 + block.size())); inner && *inner != address)
           unsealed.emplace_back(rest[0] == '+', *inner);
       },
       [&](WallTime until, bool as_written) {
@@ -47,7 +51,7 @@ PortFindings search_ports(const std::vector<HistoryFile>& files, Ipv4 address, u
   for (const HistoryFile& file : files) {
     if (file.begun <= time + Question::kMargin &&
         time - Question::kMargin <= file.begun + HistoryFile::kLength)
-      search_file(file, port_in_line(address, os::PortUse::first_with(port)), time, found);
+      search_file(file, address, port, time, found);
   }
   return found;
 }

@@ -1,26 +1,23 @@
-"""Wrong answers of `history ADDRESS:PORT TIME` and `set`."""
+"""What an outside tester found wrong in `history ADDRESS:PORT TIME` and `set`."""
 
 from rig import Link, Network, holds_for
 from rig.border import SERVER, add_border, add_internet, wait_for_state
-from rig.open_bug import open_bug, the_bug
 from rig.updating import CTL, Desk
 from test_port_blocks import BLOCK, District, ask, now
 from test_public_ports import bound, public_end
 from test_set import order, wait_for_value
 
 
-@open_bug("the record leaves out the border's own sockets, which may take a port in a phone's block")
 def test_no_phone_is_named_for_a_port_that_the_border_itself_used(net: Network) -> None:
     district = District(net, 1)
     (phone,) = district.phones
     beside = district.datagram(phone) ^ (BLOCK // 2)
     with bound(district.border, port=beside) as resolver, bound(district.server, SERVER) as far:
         answer = ask(district.lamp, public_end(resolver, far)[1], now())
-    with the_bug():
-        assert answer["phone"] is None
+    assert answer["phone"] is None
+    assert ask(district.lamp, beside ^ (BLOCK // 2), now())["phone"] == phone.mac
 
 
-@open_bug("set counts the routers that match, though a narrower pattern holds there")
 def test_set_does_not_claim_a_router_at_which_another_pattern_holds(net: Network, desk: Desk) -> None:
     router = net.router("pier-2", operator_key=desk.key)
     net.link(router, net.router("pier-1"))
@@ -28,11 +25,9 @@ def test_set_does_not_claim_a_router_at_which_another_pattern_holds(net: Network
     order(desk, router, "lease_s=800", "--on", "pier-*")
     wait_for_value([router], "lease_s", 800)
     done = router.attempt(CTL, "set", "lease_s=900", "--on", "*-2", "--operator-key", desk.folder / "secret")
-    with the_bug():
-        assert done.returncode != 0 or "pier-*" in done.stdout + done.stderr
+    assert done.returncode != 0 or "pier-*" in done.stdout + done.stderr
 
 
-@open_bug("the next check still comes after the old interval, so a bad setting can also pass its trial")
 def test_a_shorter_interval_between_checks_holds_at_once(net: Network) -> None:
     server = add_internet(net)
     border = add_border(net, server)
@@ -44,5 +39,4 @@ def test_a_shorter_interval_between_checks_holds_at_once(net: Network) -> None:
         wait_for_value([border], "uplink_interval_ms", interval_ms)
         holds_for("the uplink", lambda: border.ctl("status")["uplink_state"] == "working", 3)
     Link(border, "wan0", server, border.name).set_loss(1)
-    with the_bug():
-        wait_for_state(border, "doubtful", 15)
+    wait_for_state(border, "doubtful", 15)
