@@ -431,10 +431,12 @@ Reply OperatorCommands::with_exits(const std::vector<LeaseView>& leases,
   const auto finished = [](const auto& glance) { return !glance || glance->finished; };
   return when([=] { return std::ranges::all_of(glances, finished); },
               [this, leases, glances, answer = std::move(answer)] {
-                std::vector<Json> lines(leases.begin(), leases.end());
+                std::vector<Json> lines;
                 const admin::Trace none;
-                for (size_t i = 0; i < lines.size(); ++i) {
-                  const TraceLines glance = lines_of(glances[i] ? *glances[i] : none, leases[i].phone);
+                for (size_t i = 0; i < leases.size(); ++i) {
+                  const admin::Trace& trace = glances[i] ? *glances[i] : none;
+                  const TraceLines glance = lines_of(trace, leases[i].phone);
+                  lines.emplace_back(trace.updated(leases[i]));
                   lines[i].update({{"exits", glance.exits()}, {"radio", glance.radio()}});
                 }
                 return answer(std::move(lines));
