@@ -39,6 +39,21 @@ It is now lengthened only while under a tenth of the cores are idle.
 
 **This gain is the lab's, not the router's.** Gaps from before e7e107d3 cannot be compared with later ones.
 
+At full size the short tick takes the carriers from 7.4 to 9.3 cores, while those are to spare.
+
+## Daemons are no longer pinned
+
+With 15 cores idle, a daemon that ran 10 ms in a second could wait 200 ms on its own core. Daemons now use every core, in slices of 0.3 ms, so that few wait behind another's long turn. Linux before 6.12 ignores the slice.
+Each row is seconds 15 to 25 of `ferry --seed 56002` on 1,200 daemons, one valid run each:
+
+| Daemons | The host took | Wait in a second, ms: half, 90%, most | Gap, ms: p50, p99 |
+|---|---|---|---|
+| Pinned until they wait | 0.8 cores | 33, 68, 189 | 11.2, 56.8 |
+| Free | 4.1 cores | 48, 87, 284 | 12.6, 85.4 |
+| **Free, in short slices** | 1.0 cores | 7, 15, 99 | 11.1, 54.1 |
+
+The daemons took 12.0 cores in the first and the last, and the carriers 9.3 and 10.0. The host spoilt the second run, so the two changes' gains are not known apart. The gap hardly moved, and no cut was tried.
+
 ## What stands in the way
 
 A frame costs 25 to 30 µs at full size, nearly all of it in cold caches: no function takes over 2% of the machine. So the carriers get cheaper mainly when routers send less. With no roams at all they take 4.6 cores.

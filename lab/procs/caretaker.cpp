@@ -221,13 +221,12 @@ void Caretaker::start(Disk disk) {
   counted_at_ = monotonic_now();
   if (clock_) clock_->impose_on(command);
   in_new_thread([&] {
-    if (site_.cpu) allow_cpus({*site_.cpu});
     board_->network.enter();
     syncs_ = intercept_syncs();
     process_.emplace(sandbox_.spawn(command));
   });
   instructions_.emplace(process_->pid(), PERF_TYPE_HARDWARE, PERF_COUNT_HW_INSTRUCTIONS);
-  if (usher_ != nullptr) usher_->admit(*process_, *site_.cpu);
+  if (usher_ != nullptr) usher_->admit(*process_);
 }
 
 // As a service manager does it, so that a paused daemon hears of it too.

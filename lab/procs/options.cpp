@@ -10,8 +10,7 @@ void add_procs_options(CLI::App& command, ProcsOptions& options) {
   };
   add("--daemon", options.daemon, "What each router runs")
       ->check(CLI::IsMember({"tidemeshd", "babeld", "bird"}));
-  add("--pin", options.pin,
-      "Keep each thread of the lab and its routers on one core (from 24 routers a core)");
+  add("--pin", options.pin, "Keep each of the lab's carriers on one core (from 24 routers a core)");
   add("--tick-us", options.tick_us,
       "Microseconds between the lab's looks at its TAPs (200, or 500 to 2000 if pinned)")
       ->check(CLI::Range(20, 5000));

@@ -126,9 +126,22 @@ std::string Process::read_proc(const std::string& name) const {
   return read_file(fmt::format("/proc/{}/{}", pid_, name));
 }
 
-void Process::allow_cpus(const std::vector<int>& cpus) const { set_affinity(pid_, cpus); }
-
 void Process::set_nice(int nice) const { setpriority(PRIO_PROCESS, pid_, nice); }
+
+void Process::set_slice(Duration slice) const {
+  // The kernel's sched_attr, whose header clashes with the C library's.
+  struct {
+    uint32_t size = 48;
+    uint32_t policy = SCHED_OTHER;
+    uint64_t flags = 0;
+    int32_t nice = 0;
+    uint32_t priority = 0;
+    uint64_t runtime = 0;
+    std::array<uint64_t, 2> deadline_and_period{};
+  } attributes;
+  attributes.runtime = slice / 1ns;
+  syscall(SYS_sched_setattr, pid_, &attributes, 0);
+}
 
 void Process::favour_helpers() const {
   std::error_code gone;

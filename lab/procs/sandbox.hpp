@@ -47,8 +47,9 @@ class Process {
   void widen_sockets(int bytes) const;
 
   // These two are for its main thread, and do nothing if the kernel refuses.
-  void allow_cpus(const std::vector<int>& cpus) const;
   void set_nice(int nice) const;
+  // How long it may keep a core that others wait for. Linux heeds this from 6.12.
+  void set_slice(Duration slice) const;
   // Gives its other threads the greatest weight. They do little, but take the routing lock that all
   // namespaces share. While one waits for a core with that lock, no router can change a route.
   void favour_helpers() const;

@@ -19,8 +19,7 @@ constexpr Duration kLongestTick = 2ms;
 Sizing::Sizing(size_t routers, const RunOptions& options, const ProcsOptions& procs)
     : pins(allowed_cpus()), shards(options.threads), paced(options) {
   const size_t cores = pins.size();
-  // A wake-up on another core costs several times one on the same core. But pinned runs cannot avoid each
-  // other, so only one that fills the machine is pinned.
+  // Pinned runs cannot avoid each other, so only one that fills the machine pins its carriers.
   if (!procs.pin.value_or(routers >= kRoutersPerBusyCore * cores)) pins.clear();
   const size_t per_shard = procs.machines.empty() ? kRoutersPerShard : kRoutersPerShardOfStretch;
   if (shards == 0) shards = pins.empty() ? std::min(1 + routers / per_shard, (cores + 1) / 2) : cores;

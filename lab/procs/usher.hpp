@@ -12,27 +12,25 @@ namespace tidemesh::lab::procs {
 // How one daemon has fared lately, and so how the kernel is to treat it.
 struct Standing {
   double waiting = 0;  // the share of its time spent waiting for a core, over about 0.3 s
-  bool pinned = true;
   int nice = 0;
 
   // `usual` is the mean of `waiting` over all daemons.
   void update(double waited, double usual);
 };
 
-// Helps pinned daemons through a burst. Staying on one core is cheapest, but a daemon that waits there is
-// let go. And when every core is full, the kernel makes each daemon wait in proportion to its own work, so
-// those that wait the most get more weight. That only moves the waits, which are all still measured.
+// Helps daemons through a burst. When every core is full, the kernel makes each daemon wait in proportion to
+// its own work, so those that wait the most get more weight. That only moves the waits, which are all still
+// measured.
 class Usher {
  public:
   // Call on a thread that may use every core.
   Usher();
 
-  // The daemons of one core start one at a time. Together they would take longer, since each needs much
-  // memory while the kernel verifies its programs, and keeps the others from the core while they hold kernel
-  // locks.
+  // As many daemons start at a time as there are cores. More would take longer, since each needs much memory
+  // while the kernel verifies its programs, and keeps the others from a core while they hold kernel locks.
   std::unique_lock<std::mutex> wait_for_turn(int cpu) { return std::unique_lock(turns_.at(cpu)); }
-  // The process is on `cpu` now. It must leave before it is destroyed.
-  void admit(const Process& process, int cpu);
+  // It must leave before it is destroyed.
+  void admit(const Process& process);
   void leave(const Process& process);
   // The daemons' mean wait for a core for each wake-up, in the last round, or zero if cores were to spare.
   Duration crowded_wait() const { return crowded_wait_; }
@@ -40,14 +38,13 @@ class Usher {
  private:
   struct Seat {
     const Process* process;
-    int cpu;
     Time seen_at;
     CpuUse seen;
     Standing standing;
   };
 
   void run(const std::stop_token& stop);
-  CpuUse visit(Seat& seat, double usual) const;
+  static CpuUse visit(Seat& seat, double usual);
 
   const std::vector<int> cpus_;
   std::vector<std::mutex> turns_;  // by core

@@ -1,9 +1,10 @@
 #include "procs/usher.hpp"
 
 #include <gtest/gtest.h>
-#include <sched.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <deque>
 
 namespace tidemesh::lab::procs {
@@ -14,11 +15,7 @@ Standing after(int rounds, double waited, double usual, Standing standing = {}) 
   return standing;
 }
 
-TEST(Standing, LeavesADaemonAloneInCalm) {
-  const Standing calm = after(100, 0.1, 0.03);
-  EXPECT_TRUE(calm.pinned);
-  EXPECT_EQ(calm.nice, 0);
-}
+TEST(Standing, LeavesADaemonAloneInCalm) { EXPECT_EQ(after(100, 0.1, 0.03).nice, 0); }
 
 TEST(Standing, FavoursOnlyThoseThatWaitMoreThanTheRest) {
   EXPECT_EQ(after(20, 0.3, 0.3).nice, 0);
@@ -26,13 +23,10 @@ TEST(Standing, FavoursOnlyThoseThatWaitMoreThanTheRest) {
   EXPECT_LT(after(20, 0.9, 0.3).nice, after(20, 0.4, 0.3).nice);
 }
 
-TEST(Standing, LetsEveryDaemonGoInABurstAndPinsItAfterwards) {
-  EXPECT_FALSE(after(1, 0, 0.3).pinned);
+TEST(Standing, TakesItsFavourBackAfterABurst) {
   const Standing starved = after(2, 0.9, 0.01);
-  EXPECT_FALSE(starved.pinned);
-  const Standing rested = after(20, 0.01, 0.01, starved);
-  EXPECT_TRUE(rested.pinned);
-  EXPECT_EQ(rested.nice, 0);
+  EXPECT_LT(starved.nice, 0);
+  EXPECT_EQ(after(20, 0.01, 0.01, starved).nice, 0);
 }
 
 pid_t fork_spinner() {
@@ -42,24 +36,20 @@ pid_t fork_spinner() {
   for (;;) getppid();
 }
 
-int cores_of(const Process& process) {
-  cpu_set_t set;
-  must(sched_getaffinity(process.pid(), sizeof set, &set), "list the processors");
-  return CPU_COUNT(&set);
-}
-
-TEST(Usher, LetsGoOfAProcessThatWaitsOnItsCore) {
-  const std::vector<int> cpus = allowed_cpus();
-  if (cpus.size() < 2) GTEST_SKIP() << "needs two cores";
+TEST(Usher, FavoursAProcessThatWaitsForItsCore) {
+  if (geteuid() != 0) GTEST_SKIP() << "needs root";
   std::deque<Process> crowd;
-  for (int i = 0; i < 3; ++i) crowd.emplace_back(fork_spinner()).allow_cpus({cpus[0]});
-  ASSERT_EQ(cores_of(crowd[0]), 1);
+  for (int i = 0; i < 3; ++i) set_affinity(crowd.emplace_back(fork_spinner()).pid(), {allowed_cpus()[0]});
+  // A stopped one waits for nothing, and so brings the mean down.
+  const Process calm(fork_spinner());
+  calm.signal(SIGSTOP);
   Usher usher;
-  usher.admit(crowd[0], cpus[0]);
+  usher.admit(calm);
+  usher.admit(crowd[0]);
+  const auto nice = [](const Process& process) { return getpriority(PRIO_PROCESS, process.pid()); };
   const Time limit = monotonic_now() + 30s;
-  while (cores_of(crowd[0]) == 1 && monotonic_now() < limit) std::this_thread::sleep_for(1ms);
+  while (nice(crowd[0]) >= 0 && monotonic_now() < limit) std::this_thread::sleep_for(1ms);
   EXPECT_LT(monotonic_now(), limit);
-  EXPECT_EQ(cores_of(crowd[1]), 1);
 }
 
 }  // namespace
