@@ -2,7 +2,7 @@
 
 // While a link is suspect, and then until its routes are mended, their packets are sent by a list of hops to
 // the router that the neighbour would have given them to. So they only skip a step of their own path, on
-// which distances fall and versions do not.
+// which distances fall.
 namespace tidemesh::mesh {
 namespace {
 
@@ -24,15 +24,11 @@ void Routes::on_onward(NeighbourId neighbour, Anchor anchor, LinkNumber link) {
   choose_detour(anchor);
 }
 
-void Routes::on_direct(NeighbourId neighbour) { detours_outdated_ |= offers_.at(neighbour).bypassed; }
-
-// A next hop that lacks some of this router's locations is not named, since a detour would skip the router
-// that holds their packets back.
 void Routes::name_onward(Anchor anchor) {
   const auto via = routes_[anchor].via;
   if (via && publisher_.onward(anchor) == number_of(*via)) return;
-  const bool named = via && anchored() && settled(anchor) && routes_[anchor].advertised &&
-                     !context_.restarting && listener_.up_to_date(*via, anchor);
+  const bool named =
+      via && anchored() && settled(anchor) && routes_[anchor].advertised && !context_.restarting;
   publisher_.name_onward(anchor, named ? number_of(*via) : 0);
 }
 
@@ -97,9 +93,7 @@ void Routes::choose_detour(Anchor anchor) {
   uint8_t slot = 0;
   if (const auto offers = hop && !detours_.empty() ? offers_.find(*hop) : offers_.end();
       offers != offers_.end() && offers->second.bypassed && route.advertised) {
-    // A location that has overtaken the stream may be from another next hop than the one named there.
-    if (!listener_.ahead_of_stream(*hop, anchor))
-      slot = slot_of(number_of(*hop), offers->second.onward(anchor));
+    slot = slot_of(number_of(*hop), offers->second.onward(anchor));
     if (slot == 0) slot = slot_of(number_of(*hop), 0);
   }
   if (std::exchange(route.detour, slot) != slot) context_.host.forwarding().detour_anchor(anchor, slot);

@@ -5,8 +5,10 @@ namespace {
 
 // The routers round one failure have all noticed it within this long.
 constexpr Duration kOneFailure = 2s;
-// A router that has answered may soon be missed for another reason.
-constexpr Duration kEchoes = 300ms;
+// An answer this fresh serves another router as well. An older one may have come by a way that has failed.
+constexpr Duration kFresh = 300ms;
+// No neighbour's stream lags longer.
+constexpr Duration kEchoes = 8s;
 // Most ways round are found within this many hops, which need no allowance.
 constexpr int kNear = 4;
 // For an answer to cross the district, and the pleas to come back.
@@ -29,63 +31,64 @@ Time Hails::time_of(Stamp then) const { return context_.now - (stamp() - then) *
 
 bool Hails::within(Stamp then, Duration span) const { return then != 0 && stamp() - then < span / 1ms; }
 
-// False if an earlier one covers it.
-bool Hails::note_hail(Name& name, uint8_t hops) {
-  if (within(name.hailed, within(name.answered, kLeadLasts) ? kEchoes : kOneFailure)) return false;
-  name.askers = 0;
+void Hails::note_hail(Name& name, uint8_t number, uint8_t hops) {
   name.own &= within(name.hailed, kLeadLasts);
   name.hailed = stamp();
+  name.askers = 0;
   name.hops = hops;
+  name.number = number;
   last_used_ = context_.now;
-  return true;
 }
 
 Time Hails::hail(Anchor anchor, bool urgent) {
   Name& name = grown_to(names_, anchor);
-  const bool fresh = note_hail(name, Entry::kMaxScope);
+  const bool answered = within(name.answered, kEchoes) && name.answer == name.number;
+  if (!(answered ? within(name.answered, kFresh) : within(name.hailed, kOneFailure))) {
+    // Numbers begin again once everyone has forgotten them, since like names share an entry.
+    note_hail(name, within(name.hailed, 2 * kEchoes) ? (name.number + 1) % kNumbers : 0, Entry::kMaxScope);
+    untold_.push_back({anchor, std::nullopt, urgent});
+  }
   name.own = true;
-  if (!fresh) return time_of(name.hailed);
-  untold_.push_back({anchor, std::nullopt, urgent});
-  return context_.now;
+  return time_of(name.hailed);
 }
 
-bool Hails::on_hail(NeighbourId from, Anchor anchor, uint8_t hops, bool urgent) {
-  if (hops == 0) return false;
+bool Hails::on_hail(NeighbourId from, Anchor anchor, const Entry& hail) {
+  if (hail.scope == 0) return false;
   Name& name = grown_to(names_, anchor);
-  const bool fresh = note_hail(name, hops - 1);
-  if (hops > name.hops) name.askers |= only(from);
+  const bool fresh = !within(name.hailed, kEchoes) || later(hail.number, name.number);
+  if (fresh) note_hail(name, hail.number, hail.scope - 1);
+  if (hail.scope > name.hops) name.askers |= only(from);
   if (!fresh) return false;
   if (anchor == kSelf) {
-    // Numbers begin again after a lull, since like answers share an entry.
-    name.number = within(name.answered, 2 * kLeadLasts) ? (name.number + 1) % kNumbers : 0;
     name.answered = stamp();
+    name.answer = hail.number;
     naming_ |= only(from);
-    tell_answer(kSelf, urgent || is_near(hops));
-    return true;
+  } else if (name.hops > 0) {
+    untold_.push_back({anchor, from, hail.urgent});
   }
-  // The answer may have come by before the asker was listening.
-  if (within(name.answered, kEchoes)) tell_answer(anchor, urgent || is_near(hops));
-  if (name.hops > 0) untold_.push_back({anchor, from, urgent});
+  // Another's answer may have come by another way, before the hail.
+  if (within(name.answered, kLeadLasts) && name.answer == hail.number)
+    tell_answer(anchor, hail.urgent || is_near(hail.scope));
   return true;
 }
 
 // A lead is replaced only by that of a later answer, so leads make no circle.
-bool Hails::on_answer(NeighbourId from, Anchor anchor, uint8_t number, bool urgent) {
+bool Hails::on_answer(NeighbourId from, Anchor anchor, const Entry& answer) {
   if (anchor == kSelf) return false;
   Name& name = grown_to(names_, anchor);
-  if (within(name.answered, kLeadLasts) && !later(number, name.number)) return false;
+  if (within(name.answered, kEchoes) && !later(answer.number, name.answer)) return false;
   name.answered = stamp();
-  name.number = number;
+  name.answer = answer.number;
   name.lead = from;
   name.askers &= ~only(from);
   last_used_ = context_.now;
-  if (within(name.hailed, kLeadLasts)) tell_answer(anchor, urgent);
+  if (within(name.hailed, kLeadLasts)) tell_answer(anchor, answer.urgent);
   return name.own;
 }
 
 void Hails::tell_answer(Anchor anchor, bool urgent) {
   const Name& name = names_[anchor];
-  publisher_.ask({.kind = Entry::Kind::answer, .anchor = anchor, .scope = name.number, .urgent = urgent},
+  publisher_.ask({.kind = Entry::Kind::answer, .anchor = anchor, .number = name.answer, .urgent = urgent},
                  urgent ? name.askers : 0);
 }
 
@@ -110,12 +113,17 @@ void Hails::poll() {
     const bool answered = from && (only(*from) & naming_) != 0;
     const bool urgent = asked_urgently && !answered;
     if (urgent && !is_near(hops) && !allowed) allowed = urgent_.try_spend(context_.now);
-    publisher_.ask({.kind = Entry::Kind::hail, .anchor = anchor, .scope = hops, .urgent = urgent},
+    publisher_.ask({.kind = Entry::Kind::hail,
+                    .anchor = anchor,
+                    .scope = hops,
+                    .number = names_[anchor].number,
+                    .urgent = urgent},
                    (is_near(hops) ? !answered : urgent && *allowed) ? woken : 0);
   }
+  if (!untold_.empty()) context_.count("mesh.hails", untold_.size());
   untold_.clear();
   naming_ = 0;
-  if (names_.empty() || context_.now < last_used_ + 2 * kLeadLasts) return;
+  if (names_.empty() || context_.now < last_used_ + 2 * kEchoes) return;
   names_ = std::vector<Name>();
   untold_ = std::vector<Untold>();
 }

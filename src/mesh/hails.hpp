@@ -10,7 +10,8 @@ namespace tidemesh::mesh {
 // the links that work. Each router that hears its own name answers, and the answer leaves a lead toward it.
 //
 // A router passes a name on once, however many are asking, so one flood serves all that a failure has left
-// starving. Leads only steer pleas, and never packets: a wrong one costs time.
+// starving. Hails are numbered, since a late neighbour's echo must not pass for a new one. Leads only steer
+// pleas, and never packets: a wrong one costs time.
 class Hails {
  public:
   // Gives the neighbours that hear whatever the one named says.
@@ -23,9 +24,9 @@ class Hails {
   // another router's has made this one needless.
   Time hail(Anchor anchor, bool urgent);
   // True if it is new.
-  bool on_hail(NeighbourId from, Anchor anchor, uint8_t hops, bool urgent);
+  bool on_hail(NeighbourId from, Anchor anchor, const Entry& hail);
   // True if it gives a new lead to a router that this one has hailed.
-  bool on_answer(NeighbourId from, Anchor anchor, uint8_t number, bool urgent);
+  bool on_answer(NeighbourId from, Anchor anchor, const Entry& answer);
 
   std::optional<NeighbourId> lead(Anchor anchor) const;
   Time answered_at(Anchor anchor) const { return time_of(names_.at(anchor).answered); }
@@ -43,7 +44,8 @@ class Hails {
     Stamp answered = 0;
     Audience askers = 0;  // the neighbours that are nearer to whoever hails
     uint8_t hops = 0;     // that this router's hail may go
-    uint8_t number = 0;   // of the answer
+    uint8_t number = 0;   // of the last hail
+    uint8_t answer = 0;   // that of the last to be answered
     NeighbourId lead = 0;
     bool own = false;  // this router wants the answer
   };
@@ -57,7 +59,7 @@ class Hails {
   Stamp stamp() const;
   Time time_of(Stamp then) const;
   bool within(Stamp then, Duration span) const;
-  bool note_hail(Name& name, uint8_t hops);
+  void note_hail(Name& name, uint8_t number, uint8_t hops);
   void tell_answer(Anchor anchor, bool urgent);
 
   Context& context_;
@@ -68,7 +70,7 @@ class Hails {
   std::vector<Untold> untold_;
   Audience naming_ = 0;  // the neighbours whose hails have named this router in this turn
   // Each hop of an urgent hail wakes the neighbours. A lone failure needs few, and a storm gets no more.
-  TokenBucket urgent_{2, 4};
+  TokenBucket urgent_{1, 5};
 };
 
 }  // namespace tidemesh::mesh

@@ -325,7 +325,6 @@ void Mesh::on_message(NeighbourId neighbour, Bytes message, bool /*multicast*/) 
     if (!in.ok()) return parts_->context.count("mesh.malformed");
     in = Reader(message);
     parts_->listener.on_direct(neighbour, in);
-    parts_->routes.on_direct(neighbour);
   }
   parts_->review(neighbour, session);
 }
@@ -399,7 +398,7 @@ std::optional<NeighbourId> Mesh::last_hop(Anchor anchor) const { return parts_->
 
 bool Mesh::lost_nearby(Anchor anchor) const { return parts_->routes.lost_nearby(anchor); }
 
-bool Mesh::resumes_trail(Anchor anchor) const { return parts_->routes.resumes_trail(anchor); }
+void Mesh::hurry_loss(Anchor anchor) { parts_->routes.hurry_loss(anchor); }
 
 size_t Mesh::reachable() const { return parts_->routes.reachable(); }
 

@@ -38,7 +38,7 @@ class Mesh {
     // restarting() has turned false for a session that goes on.
     virtual void on_neighbour_restarted(NeighbourId /*neighbour*/) {}
 
-    // A row takes 20 bytes at most. A later release may add to its end.
+    // A row takes 40 bytes at most. A later release may add to its end.
     virtual void write_row(Anchor anchor, Writer& out) = 0;
     virtual void read_row(NeighbourId neighbour, Anchor anchor, Reader& in) = 0;
     // The neighbour is forgetting that router, so all that it said of it is void.
@@ -55,13 +55,10 @@ class Mesh {
     // The batch was written at least `age` ago. Failing `in` ends the session.
     virtual void read_batch(NeighbourId neighbour, Reader& in, Duration age) = 0;
 
-    // False if the neighbour lacks host routes to that anchor which this router has installed. A working
-    // next hop is not left for such a neighbour.
-    virtual bool up_to_date(NeighbourId neighbour, Anchor anchor) const = 0;
-    // True if this router has host routes to that anchor which the neighbour's stream has yet to bring.
+    // Nothing calls these three any more.
+    virtual bool up_to_date(NeighbourId /*neighbour*/, Anchor /*anchor*/) const { return true; }
     virtual bool ahead_of_stream(NeighbourId /*neighbour*/, Anchor /*anchor*/) const { return false; }
-    // The next hop is stopping, and this neighbour is needed: find out soon if it is up to date after all.
-    virtual void on_needed(NeighbourId neighbour, Anchor anchor) = 0;
+    virtual void on_needed(NeighbourId /*neighbour*/, Anchor /*anchor*/) {}
     // Called once next_hop() gives the new answer, and before the forwarding tables change.
     virtual void on_next_hop_changed(Anchor anchor) = 0;
 
@@ -118,8 +115,8 @@ class Mesh {
   std::optional<NeighbourId> last_hop(Anchor anchor) const;
   // There is no route, and packets for it end here or within a few hops.
   bool lost_nearby(Anchor anchor) const;
-  // The next hop is the neighbour that the route's trail led to.
-  bool resumes_trail(Anchor anchor) const;
+  // For a route that has just lost its next hop: if it is retracted, those who use it are told at once.
+  void hurry_loss(Anchor anchor);
   size_t reachable() const;                         // routers with a route, this one included
   std::vector<Anchor> nearest(size_t count) const;  // other routers with a route, nearest first
   std::vector<RouteView> routes() const;

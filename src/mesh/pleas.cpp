@@ -11,25 +11,25 @@ constexpr size_t kFirstHailed = 8;
 // A long way round would serve every router along it, so if only so few are missing they have died.
 constexpr size_t kFew = 4;
 // Routers this many hops from a failure may have lost a link to it too.
-constexpr int kMayShareFailure = 8;
+constexpr int kMayShareFailure = 4;
 constexpr Duration kLeastPleading = 60ms;
 // A router that answers may have lost the same routes, so its lead is only worth a try.
 constexpr uint8_t kMostGuesses = 2;
 
 }  // namespace
 
-Time Routes::hail(Anchor anchor) {
+Time Routes::hail(Anchor anchor, bool urgent) {
   missed_.push_back(anchor);
   // It may have answered another router already.
   if (lead(anchor)) on_lead(anchor);
-  return hails_.hail(anchor, searches_.size() > kFew);
+  return hails_.hail(anchor, urgent);
 }
 
 void Routes::hail_nearest() {
   const auto nearness = [&](Anchor anchor) { return std::pair(routes_[anchor].distance.metric, anchor); };
   const std::span nearest(unhailed_.data(), std::min(unhailed_.size(), kFirstHailed));
   std::ranges::partial_sort(unhailed_, unhailed_.begin() + nearest.size(), {}, nearness);
-  for (const Anchor anchor : nearest) hail(anchor);
+  for (const Anchor anchor : nearest) hail(anchor, unhailed_.size() > kFew);
   pleading_.hailed = context_.now;
   unhailed_ = std::vector<Anchor>();
 }
@@ -39,17 +39,17 @@ Audience Routes::hearers_of(NeighbourId neighbour) const {
   return only(neighbour) | (offers == offers_.end() ? 0 : vicinity_.shared_with(offers->second.id));
 }
 
-void Routes::on_hail(NeighbourId neighbour, Anchor anchor, uint8_t hops, bool urgent) {
-  if (!hails_.on_hail(neighbour, anchor, hops, urgent) || hops + kMayShareFailure < Entry::kMaxScope) return;
+void Routes::on_hail(NeighbourId neighbour, Anchor anchor, const Entry& hail) {
+  if (!hails_.on_hail(neighbour, anchor, hail) || hail.scope + kMayShareFailure < Entry::kMaxScope) return;
   // An idle link would be long in showing it.
   if (const auto via = next_hop(anchor); via && via != neighbour) speaker_.doubt(*via, false);
 }
 
-void Routes::on_answer(NeighbourId neighbour, Anchor anchor, uint8_t number, bool urgent) {
+void Routes::on_answer(NeighbourId neighbour, Anchor anchor, const Entry& answer) {
   // An answer by the very link that is to be avoided shows no way round.
   if (offers_.at(neighbour).shunned(anchor) || (searches_.contains(anchor) && next_hop(anchor) == neighbour))
     return;
-  if (hails_.on_answer(neighbour, anchor, number, urgent) && !searches_.empty()) on_lead(anchor);
+  if (hails_.on_answer(neighbour, anchor, answer) && !searches_.empty()) on_lead(anchor);
   if (!given_up_.contains(anchor)) return;
   given_up_.erase(anchor);
   select(anchor);

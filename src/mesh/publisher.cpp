@@ -10,7 +10,7 @@ using Kind = Entry::Kind;
 
 constexpr std::array kAsks{Kind::search, Kind::wish, Kind::hail, Kind::answer, Kind::plea};
 // A definition, and one of each of those.
-constexpr size_t kMaxChange = Entry::kMaxSize + 2 * 10 + 2 * 6 + 15;
+constexpr size_t kMaxChange = Entry::kMaxSize + 2 * 10 + 7 + 6 + 15;
 
 // The memory of a larger burst is given back.
 constexpr size_t kKeptAsks = 64;
@@ -47,11 +47,16 @@ void Publisher::advertise(Anchor anchor, Distance distance, Pace pace, Audience 
 void Publisher::ask(const Entry& entry, Audience woken) {
   define(entry.anchor);
   const size_t ask = std::ranges::find(kAsks, entry.kind) - kAsks.begin();
-  asks_[key_of(entry.anchor, ask)] = {entry.distance, entry.asked,  entry.guide,
-                                      entry.scope,    entry.urgent, entry.voluntary};
+  asks_[key_of(entry.anchor, ask)] = {entry.distance, entry.asked,  entry.guide,    entry.scope,
+                                      entry.number,   entry.urgent, entry.voluntary};
   slots_[entry.anchor].asks |= 1U << ask;
   live_.insert(entry.anchor);
   to_wake_ |= woken;
+}
+
+void Publisher::drop_asks() {
+  for (const auto& [key, ask] : asks_) slots_[key / kAsks.size()].asks = 0;
+  asks_.clear();
 }
 
 void Publisher::name_onward(Anchor anchor, LinkNumber link) {
@@ -102,6 +107,7 @@ void Publisher::write_change(EntryWriter& out, Anchor anchor) {
     out.add({.kind = kAsks.at(which),
              .anchor = anchor,
              .scope = ask.scope,
+             .number = ask.number,
              .urgent = ask.urgent,
              .voluntary = ask.voluntary,
              .asked = ask.asked,

@@ -27,7 +27,7 @@ class Publisher {
   void advertise(Anchor anchor, Distance distance, Pace pace, Audience waiting = kEveryone);
   // A search, wish, plea, hail or answer. It replaces one of its kind for that anchor that has not gone yet.
   void ask(const Entry& entry, Audience woken);
-  void wake(Audience audience) { to_wake_ |= live_.empty() ? 0 : audience; }
+  void drop_asks();
   void name_onward(Anchor anchor, LinkNumber link);
   LinkNumber onward(Anchor anchor) const { return anchor < slots_.size() ? slots_[anchor].onward : 0; }
   // Lists of links wait for a batch that is going anyway, unless they are hurried.
@@ -51,6 +51,7 @@ class Publisher {
     uint16_t asked = 0;
     Anchor guide = 0;
     uint8_t scope = 0;
+    uint8_t number = 0;
     bool urgent : 1 = false;
     bool voluntary : 1 = false;
   };

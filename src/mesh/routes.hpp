@@ -36,7 +36,7 @@ class Routes {
   Routes(Context& context, babel::Speaker& speaker, const Anchors& anchors, Publisher& publisher,
          Mesh::Listener& listener);
 
-  // Until `fit_at` the neighbour may be catching up, and lack host routes that nothing shows to be missing.
+  // Until `fit_at` the neighbour is busy catching up, and no route that works moves to it.
   void add(NeighbourId neighbour, RouterId id, Time fit_at);
   // What a paused neighbour offers is remembered, and not used.
   void pause(NeighbourId neighbour);
@@ -44,7 +44,7 @@ class Routes {
   void remove(NeighbourId neighbour);
   void on_cost_changed(NeighbourId neighbour);
   void on_confirmed(NeighbourId neighbour);
-  // Host routes come only from the next hop, so one whose batches are late costs as much as a poor link.
+  // One whose batches are late would be as late to tell of a failure, and costs as much as a poor link.
   void set_lagging(NeighbourId neighbour, bool lagging);
   void set_toll(NeighbourId neighbour, uint16_t toll);
   void on_draining(NeighbourId neighbour);
@@ -60,8 +60,6 @@ class Routes {
   Distance heard(NeighbourId neighbour, Anchor anchor) const { return offers_.at(neighbour).of(anchor); }
   void on_update(NeighbourId neighbour, Anchor anchor, Distance distance);
   void on_onward(NeighbourId neighbour, Anchor anchor, LinkNumber link);
-  // The listener has read a message from it.
-  void on_direct(NeighbourId neighbour);
   void on_links(Bytes list);
   void retell_links() { vicinity_.retell(); }
   // The neighbour wants to be offered something strictly better than `bound`. A search is put to all its
@@ -71,8 +69,8 @@ class Routes {
   void on_wish(NeighbourId neighbour, Anchor anchor, Distance bound, Pace pace);
   // The same as a wish, but it follows the lead toward `guide` for as long as there is one.
   void on_plea(NeighbourId neighbour, Anchor anchor, Distance bound, Anchor guide, Pace pace, bool voluntary);
-  void on_hail(NeighbourId neighbour, Anchor anchor, uint8_t hops, bool urgent);
-  void on_answer(NeighbourId neighbour, Anchor anchor, uint8_t number, bool urgent);
+  void on_hail(NeighbourId neighbour, Anchor anchor, const Entry& hail);
+  void on_answer(NeighbourId neighbour, Anchor anchor, const Entry& answer);
   // Asks for a new seqno if this router advertises the anchor as nearer than `rival`, and than it is.
   void disclose(Anchor anchor, uint32_t rival);
 
@@ -87,7 +85,7 @@ class Routes {
   bool trail_leads_to(Anchor anchor) const;
   std::optional<NeighbourId> last_hop(Anchor anchor) const;
   bool lost_nearby(Anchor anchor) const;
-  bool resumes_trail(Anchor anchor) const { return routes_.at(anchor).resumes_trail; }
+  void hurry_loss(Anchor anchor) { routes_.at(anchor).awaited = true; }
   void drop_trails_to(NeighbourId neighbour);
   size_t reachable() const { return reachable_; }
   // A checksum of the ids of those routers.
@@ -111,9 +109,9 @@ class Routes {
     std::optional<NeighbourId> via;
     std::optional<NeighbourId> trail;  // the last next hop, while packets still go there
     bool trail_broken = false;         // its link has failed since
-    bool resumes_trail = false;
-    LinkNumber last_way = 0;  // the last daemon's, until this one has taken another
-    bool repaired = false;    // in this seqno, so its metric may be far below the true one
+    bool awaited = false;              // others should hear at once that it has gone
+    LinkNumber last_way = 0;           // the last daemon's, until this one has taken another
+    bool repaired = false;             // in this seqno, so its metric may be far below the true one
     bool advertised = false;
     bool in_review = false;
     Run run = Run::unnoted;
@@ -153,12 +151,6 @@ class Routes {
     Anchor guide = kSelf;  // the first that has answered since
   };
 
-  // The routes that were retracted in this turn.
-  struct Losses {
-    size_t count = 0;
-    Audience dependents = 0;
-  };
-
   enum class Task : uint8_t { review, search };
   using Timer = std::tuple<Time, Anchor, Task>;
 
@@ -171,7 +163,7 @@ class Routes {
   bool feasible(const Offers& offers, Anchor anchor) const;
   template <typename Filter>
   std::optional<NeighbourId> best(Anchor anchor, Filter allowed) const;
-  bool fit(NeighbourId neighbour, Anchor anchor, bool pressed) const;
+  bool fit(NeighbourId neighbour, Anchor anchor) const;
   bool still_there(NeighbourId neighbour, Anchor anchor) const;
   std::optional<NeighbourId> replacement(Anchor anchor) const;
   std::optional<NeighbourId> improvement(Anchor anchor) const;
@@ -212,7 +204,7 @@ class Routes {
   void expire_pleas();
 
   // pleas.cpp
-  Time hail(Anchor anchor);
+  Time hail(Anchor anchor, bool urgent);
   void hail_nearest();
   Audience hearers_of(NeighbourId neighbour) const;
   void on_lead(Anchor anchor);
@@ -263,8 +255,6 @@ class Routes {
   Pleading pleading_;
   AnchorSet given_up_;  // the offers that remain for these are not trusted yet
   Time second_look_at_ = kNever;
-  Losses losses_;
-  TokenBucket great_losses_{2, 4};  // that may wake the neighbours
   std::vector<Anchor> missed_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   Time refresh_at_;

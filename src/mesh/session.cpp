@@ -114,7 +114,7 @@ void Session::apply_page(const KeptPage& page) {
 
 void Session::apply_batch(const Batch& batch) {
   span_ = batch.span;
-  if (!apply_entries(batch.entries)) return;
+  if (!apply_entries(batch.entries, batch.age)) return;
   if (batch.stopping) shared_.routes.on_draining(neighbour_);
   Reader news(batch.news);
   if (!news.empty()) shared_.listener.read_batch(neighbour_, news, batch.age);
@@ -127,9 +127,12 @@ void Session::on_malformed() {
   broken_ = true;
 }
 
-bool Session::apply_entries(Bytes bytes) {
+bool Session::apply_entries(Bytes bytes, Duration age) {
   EntryReader entries(bytes);
-  while (const Entry* entry = entries.next()) apply(*entry);
+  while (const Entry* entry = entries.next()) {
+    // A mended link brings the hails of its own failure, and half a district would answer.
+    if (entry->kind != Kind::hail || age < kPleaLifetime) apply(*entry);
+  }
   if (!entries.ok()) on_malformed();
   return entries.ok();
 }
@@ -150,8 +153,8 @@ void Session::apply(const Entry& entry) {
   }
   Routes& routes = shared_.routes;
   if (entry.kind == Kind::onward) return routes.on_onward(neighbour_, *anchor, entry.onward);
-  if (entry.kind == Kind::hail) return routes.on_hail(neighbour_, *anchor, entry.scope, entry.urgent);
-  if (entry.kind == Kind::answer) return routes.on_answer(neighbour_, *anchor, entry.scope, entry.urgent);
+  if (entry.kind == Kind::hail) return routes.on_hail(neighbour_, *anchor, entry);
+  if (entry.kind == Kind::answer) return routes.on_answer(neighbour_, *anchor, entry);
   const Distance distance = entry.resolve(routes.heard(neighbour_, *anchor));
   const Pace pace = entry.urgent ? Pace::urgent : Pace::live;
   if (entry.kind != Kind::search && !directed) {

@@ -72,7 +72,7 @@ class Session {
   void apply_page(const KeptPage& page);
   void apply_batch(const Batch& batch);
   void on_malformed();
-  bool apply_entries(Bytes bytes);
+  bool apply_entries(Bytes bytes, Duration age = {});
   void apply(const Entry& entry);
   void define(const Entry& entry);
   void undefine(Anchor theirs);

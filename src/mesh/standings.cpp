@@ -134,6 +134,8 @@ void Standings::on_next_hop_changed(Anchor anchor) {
   const std::optional<Time> lost = std::exchange(found->second.lost, std::nullopt);
   if (!reaches(id)) {
     found->second.lost = lost.value_or(context_.now);
+    // Phones' new flows are lost until their routers know.
+    mesh_.hurry_loss(anchor);
   } else if (std::exchange(found->second.withheld, false) || (lost && context_.now - *lost >= kSurelyKept)) {
     owe(id);
   }

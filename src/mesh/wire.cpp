@@ -74,8 +74,10 @@ void read_body(Reader& in, Entry& entry) {
       entry.distance = read_distance(in);
       break;
     case Kind::hail:
+      entry.scope = in.u8();
+      [[fallthrough]];
     case Kind::answer:
-      entry.scope = read_with_urgency(in, entry);
+      entry.number = read_with_urgency(in, entry);
       break;
     case Kind::search:
       entry.scope = read_with_urgency(in, entry);
@@ -124,8 +126,10 @@ void write_body(Writer& out, const Entry& entry, Distance last) {
       write_distance(out, entry.distance);
       break;
     case Kind::hail:
+      out.u8(entry.scope);
+      [[fallthrough]];
     case Kind::answer:
-      out.u8(entry.scope << 1 | urgent);
+      out.u8(entry.number << 1 | urgent);
       break;
     case Kind::search:
       write_bound(out.u8(entry.scope << 1 | urgent), entry, last);

@@ -46,7 +46,8 @@ struct Entry {
   RouterId id;             // define
   Bytes row;               // define; links: a router's list of them, whatever the anchor
   LinkNumber onward = 0;   // define, onward: the link that the sender's route takes, or 0
-  uint8_t scope = 0;       // search, hail: how many hops it may still go; answer: its number
+  uint8_t scope = 0;       // search, hail: how many hops it may still go
+  uint8_t number = 0;      // hail, answer: of the hail, for that anchor
   bool urgent = false;     // of those, wish and plea: it is to be passed on, and answered, at once
   bool voluntary = false;  // search, plea: the route that it would replace still works
   uint16_t asked = 0;      // wish, plea: the tag of the neighbour that it is for

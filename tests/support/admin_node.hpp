@@ -93,8 +93,6 @@ class AdminNode final : babel::Speaker::Listener, mesh::Mesh::Listener {
   News news() const override { return {}; }
   void write_batch(Writer&, size_t) override {}
   void read_batch(NeighbourId, Reader&, Duration) override {}
-  bool up_to_date(NeighbourId, Anchor) const override { return true; }
-  void on_needed(NeighbourId, Anchor) override {}
   bool in_use(Anchor) const override { return false; }
   void on_forgotten(Anchor) override {}
 

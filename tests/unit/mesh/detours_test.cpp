@@ -63,19 +63,6 @@ TEST(Detours, PassADeadRouterFromTheFirstSuspicionUntilRoutesAreMended) {
   for (const Detour& detour : net.host(0).detours) EXPECT_EQ(detour.link, 0);
 }
 
-// The neighbour may have taken that news from a next hop which its stream has yet to name.
-TEST(Detours, SkipNoRouterWhoseNewsHasOvertakenItsStream) {
-  for (const bool overtaken : {false, true}) {
-    MeshNetwork net = settled_ring(12);
-    net[0].overtaken = overtaken;
-    net.cut(0, 1);
-    run_until_suspected(net, 0, 1);
-    const Anchor far = net.peek(0).mesh.find(net.context(4).id).value();
-    EXPECT_EQ(net.host(0).detours.at(net.host(0).slots[far]).end,
-              net.context(overtaken ? 1 : 2).id.hardware());
-  }
-}
-
 TEST(Detours, AreKnownToARouterThatStartedLate) {
   MeshNetwork net = settled_ring(10);
   net.start(0);

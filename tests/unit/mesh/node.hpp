@@ -37,9 +37,8 @@ class MeshNode final : public babel::Speaker::Listener, public mesh::Mesh::Liste
   babel::Speaker speaker;
   mesh::Mesh mesh;
   bool urgent = false;
-  bool behind = false;     // makes every neighbour look out of date
-  bool overtaken = false;  // as if news had come by unicast, ahead of every stream
-  bool pouring = false;    // sends every neighbour as much bulk as it may
+  bool pouring = false;  // sends every neighbour as much bulk as it may
+  RouterId awaited;      // as a border is
   std::set<RouterId> kept;
   std::function<void(RouterId, uint32_t)> on_count;
 
@@ -116,13 +115,9 @@ class MeshNode final : public babel::Speaker::Listener, public mesh::Mesh::Liste
     }
   }
 
-  bool up_to_date(NeighbourId neighbour, Anchor anchor) const override {
-    return !behind && (!own_.contains(anchor) || views_.at(neighbour).at(anchor) >= own_.at(anchor).count);
-  }
-  bool ahead_of_stream(NeighbourId, Anchor) const override { return overtaken; }
-  void on_needed(NeighbourId, Anchor) override {}
   void on_next_hop_changed(Anchor anchor) override {
     ++next_hop_changes;
+    if (mesh.id_of(anchor) == awaited && !mesh.next_hop(anchor)) mesh.hurry_loss(anchor);
     adopt(anchor);
   }
 

@@ -169,9 +169,10 @@ TEST(Routes, FallQuietSoonEvenWhenAllTagsClash) {
   net.cut(20, 22);
   net.run(1500ms);
   EXPECT_TRUE(net.connected());
-  const uint64_t before = net.counted("mesh.route_bytes");
+  const uint64_t wishes = net.counted("mesh.wishes");
+  ASSERT_GT(wishes, 0);
   net.run(1s);
-  EXPECT_LT(net.counted("mesh.route_bytes") - before, 10 * net.size());
+  EXPECT_EQ(net.counted("mesh.wishes"), wishes);
 }
 
 TEST(Routes, ReturnToTheShortestPathAfterARepair) {
@@ -328,19 +329,6 @@ TEST(Routes, StayStillOnLossyLinks) {
   EXPECT_LT(after - before, 20 * 19 / 10);
 }
 
-TEST(Routes, KeepAWorkingNextHopWhileTheBetterOneIsBehind) {
-  MeshNetwork net(5);
-  net.line();
-  settle(net);
-  net[0].behind = true;
-  net.link(0, 4);
-  net.run(10s);
-  EXPECT_EQ(net.follow(0, 4).hops, 4);
-  net[0].behind = false;
-  net.run(3s);
-  EXPECT_EQ(net.follow(0, 4).hops, 1);
-}
-
 TEST(Routes, GiveARouterThatStartsTimeToCatchUp) {
   MeshNetwork net(7);
   net.ring();
@@ -360,21 +348,6 @@ TEST(Routes, LeaveALinkThatTurnsBad) {
   settle(net);
   net.wire(0, 1).loss = net.wire(1, 0).loss = 0.6;
   EXPECT_TRUE(net.run_until([&] { return net.follow(0, 1).hops == 3; }, 30s));
-}
-
-TEST(Routes, TakeNoDetourThroughARouterThatIsBehindForALinkThatStillWorks) {
-  MeshNetwork net(4);
-  net.ring();
-  net.cut(2, 3);
-  settle(net);
-  net.mend(2, 3);
-  settle(net);
-  const RouterId far = net.context(1).id;
-  ASSERT_EQ(net.next(3, far), 0);
-  net[3].behind = true;
-  net.wire(0, 1).loss = net.wire(1, 0).loss = 0.6;
-  EXPECT_FALSE(net.run_until([&] { return net.next(3, far) != 0; }, 25s));
-  EXPECT_EQ(net.counted("neighbour_downs"), 0);
 }
 
 TEST(Routes, GoRoundADrainingRouterWithNoGap) {
@@ -398,21 +371,6 @@ TEST(Routes, GoRoundADrainingRouterByOneThatHasJustStarted) {
   net[3].mesh.drain();
   net.run(500ms);
   net.kill(3);
-  EXPECT_TRUE(net.connected());
-}
-
-TEST(Routes, GoRoundADrainingRouterOnlyByOnesThatHaveTheHostRoutes) {
-  MeshNetwork net(7);
-  net.ring();
-  settle(net);
-  const RouterId far = net.context(2).id;
-  ASSERT_EQ(net.next(6, far), 0);
-  net[6].behind = true;
-  net[1].mesh.drain();
-  EXPECT_FALSE(net.run_until([&] { return net.next(6, far) != 0; }, 80ms));
-  net[6].behind = false;
-  net.run(420ms);
-  net.kill(1);
   EXPECT_TRUE(net.connected());
 }
 

@@ -31,7 +31,7 @@ TEST(Entries, CarryEveryChangeOfDistance) {
   const std::vector<Distance> distances{{}, {0, 0}, {0, 40}, {0, 9000}, {1, 50}, {0xffff, 0xfffe}, {700, 3}};
   for (const Distance last : distances) {
     for (const Distance next : distances) {
-      for (const Kind kind : {kind_of_change(last, next), Kind::search, Kind::wish}) {
+      for (const Kind kind : {kind_of_change(last, next), Kind::search, Kind::wish, Kind::plea}) {
         const auto read = decode(encode({.kind = kind, .anchor = kMaxAnchors - 1, .distance = next}, last));
         ASSERT_EQ(read.size(), 1);
         EXPECT_EQ(read[0].kind, kind);
@@ -40,6 +40,20 @@ TEST(Entries, CarryEveryChangeOfDistance) {
       }
     }
   }
+}
+
+TEST(Entries, CarryHailsAnswersAndPleas) {
+  for (const Kind kind : {Kind::hail, Kind::answer}) {
+    const Entry read =
+        decode(encode({.kind = kind, .anchor = 9, .scope = 127, .number = 126, .urgent = true}, {})).at(0);
+    EXPECT_EQ(std::tuple(read.kind, read.anchor, read.number, read.urgent), std::tuple(kind, 9, 126, true));
+    EXPECT_EQ(read.scope, kind == Kind::hail ? 127 : 0);
+  }
+  const Entry plea{
+      .kind = Kind::plea, .voluntary = true, .asked = 0xfedc, .guide = kMaxAnchors - 1, .distance = {1, 2}};
+  const Entry read = decode(encode(plea, {})).at(0);
+  EXPECT_EQ(std::tie(read.urgent, read.voluntary, read.asked, read.guide),
+            std::tie(plea.urgent, plea.voluntary, plea.asked, plea.guide));
 }
 
 TEST(Entries, TakeTwoBytesForADiscountAndABitForEachLikeIt) {
