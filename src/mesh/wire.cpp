@@ -217,7 +217,7 @@ void EntryWriter::write_steps(const Group& group) {
   uint64_t bits = 0;
   unsigned held = 0;
   for (size_t index = group.first_step;; index = steps_[index].next) {
-    const unsigned width = 2 * std::bit_width(steps_[index].gap) - 1;
+    const unsigned width = 2 * std::bit_width(steps_[index].gap | 1U) - 1;
     bits = bits << width | steps_[index].gap;
     for (held += width; held >= 8; held -= 8) out_.u8(bits >> (held - 8));
     if (index == group.last_step) break;

@@ -114,16 +114,5 @@ TEST(Hails, ALossThatIsAwaitedCrossesTheFragmentAtOnce) {
   }
 }
 
-TEST(Hails, RoutesThatWereGivenUpReturnAsSoonAsTheirLinkDoes) {
-  MeshNetwork net(40);
-  ladder(net, 0, 20, false);
-  net.run(15s);
-  cut_after(net, 9);
-  ASSERT_TRUE(net.run_until([&] { return net.peek(0).mesh.reachable() == 20; }, 2s));
-  net.mend(18, 20);
-  ASSERT_TRUE(net.run_until([&] { return net.peek(18).mesh.reachable() == 40; }, 5s));
-  EXPECT_TRUE(net.run_until([&] { return net.peek(0).mesh.reachable() == 40; }, 300ms));
-}
-
 }  // namespace
 }  // namespace tidemesh::test

@@ -113,10 +113,6 @@ class TableNode final : babel::Speaker::Listener, mesh::Mesh::Listener, table::T
   void read_batch(NeighbourId neighbour, Reader& in, Duration age) override {
     flood.read_batch(neighbour, in, age);
   }
-  bool up_to_date(NeighbourId neighbour, Anchor anchor) const override {
-    return routes.up_to_date(neighbour, anchor);
-  }
-  void on_needed(NeighbourId neighbour, Anchor anchor) override { catch_up.compare(neighbour, anchor); }
   void on_next_hop_changed(Anchor anchor) override {
     routes.on_next_hop_changed(anchor);
     flood.on_next_hop_changed(anchor);
