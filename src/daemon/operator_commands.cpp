@@ -43,7 +43,8 @@ Json reach_of(const std::vector<records::SingleSetting>& fresh, const records::D
       if (const records::SingleSetting* other = overriding(district, single, entry.row.name)) {
         why_not = fmt::format("{} would hold nowhere, since its value for '{}' counts first", single.key,
                               other->pattern);
-      } else if (single.key.starts_with("uplink") && !routers.border_names.contains(entry.row.hardware)) {
+      } else if (single.key.starts_with("uplink") && entry.up &&
+                 !routers.border_names.contains(entry.row.hardware)) {
         why_not = fmt::format("{} would hold nowhere, since no border has a name like '{}'", single.key,
                               single.pattern);
       } else {

@@ -1,6 +1,6 @@
 """What an outside tester found wrong in `history ADDRESS:PORT TIME` and `set`."""
 
-from rig import Link, Network, holds_for
+from rig import Link, Network, holds_for, wait_for
 from rig.border import SERVER, add_border, add_internet, wait_for_state
 from rig.updating import CTL, Desk
 from test_port_blocks import BLOCK, District, ask, now
@@ -40,3 +40,16 @@ def test_a_shorter_interval_between_checks_holds_at_once(net: Network) -> None:
         holds_for("the uplink", lambda: border.ctl("status")["uplink_state"] == "working", 3)
     Link(border, "wan0", server, border.name).set_loss(1)
     wait_for_state(border, "doubtful", 15)
+
+
+def test_an_uplinks_key_is_refused_for_lampposts_but_not_for_a_border_that_is_off(net: Network,
+                                                                                  desk: Desk) -> None:
+    border = add_border(net, add_internet(net), operator_key=desk.key)
+    lamp = net.router("lamp", operator_key=desk.key)
+    net.link(border, lamp)
+    net.start(border, lamp)
+    done = lamp.attempt(CTL, "set", "uplink_kbps=900", "--on", "lamp", "--operator-key", desk.folder / "secret")
+    assert done.returncode != 0 and "no border" in done.stderr
+    border.kill()
+    wait_for("the border to be missed", lambda: lamp.number("routers") == 1)
+    assert order(desk, lamp, "uplink_preference=9") == {"in_reach": 0, "unheard": 1}
