@@ -64,3 +64,41 @@ A later look did not find it. `churn` with 630 roams a second and `--sample 64` 
 which for a city's ferry is under 0.1 GB a second. `--sample 2` added 1 MB a second, since the lab keeps every router's events for those addresses.
 
 The same chain with 1,250 routers held every promise. Its p99 gap was 161 ms, owners agreed 3.9 s after the merge, and control took 18% of a link, or 35% with catch-up.
+
+## The growth, traced
+
+A sampling heap profiler, in a city's storm of 600 routers and 30,000 phones at 1f5318f3, found two causes. The process peaked at 1,922 MiB.
+
+| Part | MiB | In a city of 5,000, GiB |
+|---|---|---|
+| The model disks: every router's copy of the table, its last write, and the "old" disk of time 0 | 450, and 17 more in 7 s of the ferry | 31, and 1.2 more |
+| Packed rows, which widen as phones roam | 19 more in those 7 s | 1.3 more |
+
+A disk now keeps its bytes only if the scenario starts its router again, and otherwise only their number. The old disk is kept only if a start asks for it.
+That storm then peaked at 1,692 MiB, though with huge pages, which the profiled run lacked.
+
+`storm --shape city --routers 1500 --phones 75000 --seconds 31 --seed 9106`, with a /15 pool, then peaked at 6,325 MiB at 5be4ad14, and at 6,542 MiB at 0d688a54. The second has stamps and local roams.
+Late in that run, with each part scaled by how it is taken to grow:
+
+| Part | MiB | City, GiB |
+|---|---|---|
+| Claims and locations | 2,180 | 23.6 |
+| Logs | 520 | 5.6 |
+| Tables with an entry for each router | 700 | 7.6 |
+| Recent moves | 320 | 1 to 3.4 |
+| The BPF programs' hosts, at 4 bytes an address | 750 | 9.8 |
+| The rest, in use | 1,040 | about 4 |
+| The allocator's holes, and the programs' other tables | 860 | 6 to 9 |
+| **All** | **6,370** | **58 to 63** |
+
+That is 62 to 68 GB, and the peak was 3% more. **So 64 GB is not shown,** and no run of 5,000 was made. It would take about six core-hours.
+Under a twentieth of it is now the lab's own. The hosts are next, and a /14 pool would halve them.
+
+| Tried | Outcome, with 600 routers on one thread |
+|---|---|
+| The C library's allocator | 1,692 MiB, 254 s |
+| jemalloc | 1,881 MiB, 268 s |
+| mimalloc | 1,689 MiB, 313 s |
+
+At 1,500 routers the lab's own functions take 14% of the time, and none over 2%, so the simulator is as fast as the core. It was made no faster.
+Neither run held: `roam_reached` broke 1,000 and 2,781 times at the cut, which is not traced.
