@@ -1,6 +1,6 @@
 # Keeping short roams local
 
-**Built, and not in the daemon.** It cuts the locations that a router takes to under a third when nothing fails, but lengthens a full-size storm's slowest roams.
+**The first design, which is not in the daemon.** [A simpler one](far-roams.md#local-roams) is. It cuts the locations that a router takes to under a third when nothing fails, but lengthens a full-size storm's slowest roams.
 The code, its tests and its argument against loops and black holes are in `bench/alternatives/local-roams.patch`.
 
 ## The problem
