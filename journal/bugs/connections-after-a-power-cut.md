@@ -11,7 +11,7 @@ The same run then had none of 269 (one run each; `connection-is-ended-though-a-s
 
 To date every wait from the router's start was rejected by reasoning, since a phone may walk in later from a side that has power.
 
-**What is left.** A router that loses power again forgets its waits. So does a phone's next router across a split. With over five borders a split still defeats the early reset.
+**What is left.** If a rebooted router sees no segment before the phone walks on, the 34 s begin only at the next router. A router that loses power again forgets its waits. So does a phone's next router across a split. With over five borders a split still defeats the early reset.
 
 ## A call did not go back
 

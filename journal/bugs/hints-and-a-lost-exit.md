@@ -17,3 +17,10 @@ It now waits for the last exit that it had, until that denies it (`call-stays-as
 | `call-with-no-hint-moves-as-its-border-seems-lost` (seed 2000746) | The phone roams as the way to its border fails for a second. The new router has no hint, and takes the call for a new flow after half a second of probes. The old router could send its hint, but a storm would then cost a letter for each roam near the cut. |
 | `one-way-call-goes-back-to-a-border-that-never-carried-it` (seed 2000861) | By its plans, the flow's first datagrams went to a border whose provider was dead, and the rest to another. With no answer at either, the older would win once it is back. The bindings were not read. |
 | `call-begins-by-two-borders-at-a-merge-with-a-duplicate` (seed 2010474) | A call begins as three fragments merge, and its phone shares its address with another. The router hears of the far border 0.1 s before the near one, and the call stays there. It fails on 5 seeds of 30, and is not traced further. |
+
+## With no border in sight
+
+**A call that began by a trail moved** (seed 2400666). While two routers restarted, the phone's router knew no border, and its packets followed the default route's trail. No list named the border that they reached.
+The first border to come back therefore opened the call again. For 5 s after that, tours now take in the nearest others too (`call-that-began-by-a-trail-stays`).
+
+**A stranded call was never ended** (seed 2400764), in a dual-stack district at a router that had never heard of a border. Its empty plan equalled the blank that it replaced, and so never reached the kernel (`dual-stack-call-at-a-router-with-no-border-is-ended`).

@@ -100,7 +100,8 @@ void Lists::on_arrived(Ipv4 address, Mac phone, bool newcomer) {
   if (!newcomer) guest.doubt = doubt_about(guest, last);
   // Hints from an earlier visit must not pass for this one's.
   const auto revision = static_cast<uint32_t>(mix(mix(context_.id.value) + ++arrivals_));
-  for (Stops& stops : guest.plan) stops.revision = revision;
+  // No plan equals this one, so even one with no border reaches the kernel.
+  guest.plan.fill({.listed = 0, .revision = revision});
   replan(address, guest);
 }
 
@@ -272,6 +273,10 @@ void Lists::replan(Ipv4 address, Guest& guest) {
   const Time now = context_.now;
   ExitPlan plan;
   guest.replan_at = kNever;
+  // With no border in sight, its packets may have left by a default route's trail.
+  const bool unsteered = !borders_.best(true) && !borders_.best(false);
+  if (std::exchange(guest.unsteered, unsteered) && !unsteered && guest.doubt.until <= now)
+    guest.doubt = {.until = now + kSpread, .further = 2 * kLeastWalk};
   // A border that it stands for would have said so again by now.
   if (const Listed* every = find(guest, ExitList::kEvery)) {
     guest.replan_at = every->chosen + kLongestSplit;

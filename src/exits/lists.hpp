@@ -68,6 +68,7 @@ class Lists {
   struct Guest {
     Mac phone;
     bool after_blackout = false;
+    bool unsteered = false;  // no border was in reach at its last plan
     boost::container::static_vector<Listed, table::ExitList::kMost> list;
     Time came = Time::min();
     Doubt doubt;
