@@ -24,3 +24,8 @@ It now waits for the last exit that it had, until that denies it (`call-stays-as
 The first border to come back therefore opened the call again. For 5 s after that, tours now take in the nearest others too (`call-that-began-by-a-trail-stays`).
 
 **A stranded call was never ended** (seed 2400764), in a dual-stack district at a router that had never heard of a border. Its empty plan equalled the blank that it replaced, and so never reached the kernel (`dual-stack-call-at-a-router-with-no-border-is-ended`).
+
+## A denial that was not its exit's
+
+A connection was reset 5 s after its provider failed, just after a roam (seed 2500038). By reading, its first tour left the lost border out, its hint then came from the last router, and the tour's denial was taken for that border's own.
+A denial now counts only while the exit is fit for flows. Otherwise the connection waits its 34 s. That took `connection-outlives-a-roam-as-its-provider-fails` from 9 failures in 81 seeds to none.
