@@ -74,12 +74,13 @@ void Link::on_probe(Time now, Time arrived, const Probe& probe) {
   const bool hears_us = probe.rxcost != kInfinity;
   if (hears_us) take_txcost(probe.rxcost);
   if (probe.asks) stamp_to_answer_ = probe.stamp;
+  if (probe.asks) asked_at_ = arrived;
   if (probe.your_session != session_) return;
 
   if (!open_) begin(now, arrived);
   const auto trip = probe.answers ? sample(arrived, probe.your_stamp) : std::nullopt;
   if (trip) {
-    liveness_.on_answer(now, *trip);
+    liveness_.on_answer(now, *trip - milliseconds(probe.held));
     liveness_.on_heard_back(arrived - *trip, arrived + kIhusPerAdvertised * timing_.ihu);
   }
   if (!hears_us && !overtaken_) liveness_.give_up(now);
@@ -231,7 +232,8 @@ Probe Link::take_probe(Time now) {
                     .your_session = echoing_ ? their_session_ : 0,
                     .rxcost = marked(open_ ? rxcost(now) : history_.rxcost()),
                     .stamp = stamp_of(now),
-                    .your_stamp = stamp_to_answer_.value_or(0)};
+                    .your_stamp = stamp_to_answer_.value_or(0),
+                    .held = static_cast<uint16_t>(owes_answer() ? (now - asked_at_) / 1ms : 0)};
   stamp_to_answer_.reset();
   if (due && open_) liveness_.on_probe_sent(now);
   if (due && !open_) {

@@ -38,6 +38,10 @@ class Link {
 
   // See Speaker::doubt.
   void doubt(Time now, bool unanswered);
+  void on_forwarding(Time now, Time shown) { liveness_.on_forwarding(now, shown); }
+  bool in_doubt() const { return open_ && kind_ == Kind::tidemesh && liveness_.in_doubt(); }
+  // Nothing unless the link is up.
+  Duration keepalive_gap() const { return up() && kind_ == Kind::tidemesh ? liveness_.keepalive_gap() : 0s; }
   void on_used() { liveness_.on_used(); }
   // After a long stall the link is down until the neighbour answers.
   void on_stall(Time now, bool long_one);
@@ -116,6 +120,7 @@ class Link {
   uint32_t their_session_ = 0;  // the highest seen
   bool echoing_ = false;        // their_session_ was heard since ours began
   std::optional<uint16_t> stamp_to_answer_;
+  Time asked_at_;
   uint16_t their_stamp_ = 0;  // the latest
   Time stamp_arrived_;
   bool overtaken_ = false;  // the packet being read was sent before one that has been read

@@ -46,6 +46,15 @@ constexpr Duration kLongestGrace = 900ms;
 // distances, and packets that are sent to it can loop until then.
 constexpr Duration kMostGraceForProbes = 550ms;
 
+// A daemon whose kernel answers for it is probed this seldom, and for this long. Its locations and routes
+// wait meanwhile, so it must still be given up in time for a roam to go round it.
+constexpr Duration kBetweenExcuses = 200ms;
+constexpr Duration kLongestExcuse = 400ms;
+
+// A call has a packet every 20 ms, and so draws no keepalive.
+constexpr Duration kLeastKeepaliveGap = 22ms;
+constexpr Duration kLongestKeepaliveGap = 500ms;
+
 }  // namespace
 
 Timing Timing::of(uint32_t kbps, size_t neighbours) {
@@ -108,7 +117,23 @@ void Liveness::on_answer(Time now, Duration trip) {
   queue_.add(now, std::min(trip - least_trip_ - kUsualJitter, kLongestQueue));
 }
 
-void Liveness::doubt(Time now) { begin(now, false); }
+void Liveness::on_forwarding(Time now, Time shown) {
+  kernel_answers_ = true;
+  if (!in_doubt() || shown < std::max(check_->began, check_->excused) ||
+      now > check_->doubted + kLongestExcuse + timing_.grace) {
+    return;
+  }
+  check_ = {.began = check_->began,
+            .doubted = check_->doubted,
+            .excused = now + 1us,
+            .both_ways = check_->both_ways,
+            .next_probe = check_->probes > 0 ? now + kBetweenExcuses : check_->next_probe};
+}
+
+void Liveness::doubt(Time now) {
+  Check& check = begin(now, false);
+  if (check.probes == 0) check.next_probe = std::min(check.next_probe, now);
+}
 
 void Liveness::check(Time now) {
   if (now >= heard_ + kHeardLately + kQueuesBetweenChecks * timing_.queue) doubt(now);
@@ -143,6 +168,17 @@ void Liveness::recover() {
   check_.reset();
 }
 
+// A kernel is seldom late, though it shares its processor with the daemon.
+Duration Liveness::grace() const {
+  return kernel_answers_ ? timing_.grace / kGracePerLateness : std::min(timing_.grace, kMostGraceForProbes);
+}
+
+Duration Liveness::keepalive_gap() const {
+  const Duration least = kLeastKeepaliveGap * timing_.probe.count() / Timing{}.probe.count();
+  const Duration trip = least_trip_ == Duration::max() ? 0s : least_trip_;
+  return std::min(std::max(least, trip / 2) + kQueuesBetweenChecks * timing_.queue, kLongestKeepaliveGap);
+}
+
 // A link that is congested or has no retries shows it by near misses, long before it fails five probes.
 int Liveness::extra_probes() const { return static_cast<int>(std::min(near_misses_ * 24, kMostExtraProbes)); }
 
@@ -156,7 +192,7 @@ bool Liveness::hearing(Time now) const {
 }
 
 bool Liveness::overdue(Time now) const {
-  return check_ && state_ != State::down && now > check_->began + round_trip_.timeout();
+  return in_doubt() && check_->excused == Time{} && now > check_->began + round_trip_.timeout();
 }
 
 void Liveness::on_probe_sent(Time now) {
@@ -170,7 +206,6 @@ void Liveness::on_probe_sent(Time now) {
   }
   // Several probes are out at once, so the odd slow answer need not be waited for.
   const Duration timeout = std::min(round_trip_.timeout(), 2 * round_trip_.smoothed() + timing_.probe);
-  const Duration grace = std::min(timing_.grace, kMostGraceForProbes);
   // At a fixed spacing, every probe may meet a steady flow's queue just as it is full.
   const Duration mean_gap = std::max(timing_.probe, timeout / 8);
   const Duration gap = Random(now.time_since_epoch().count()).between(mean_gap * 3 / 4, mean_gap * 5 / 4);
@@ -178,11 +213,11 @@ void Liveness::on_probe_sent(Time now) {
   check.next_probe = now + (check.probes < kSuspectProbes ? std::min(answer, gap) : gap);
   if (check.probes >= kSuspectProbes + extra_probes() / 2 && state_ == State::working) {
     check.suspect_at =
-        std::min(check.suspect_at, now + timeout + grace + kQueuesBeforeSuspicion * timing_.queue);
+        std::min(check.suspect_at, now + timeout + grace() + kQueuesBeforeSuspicion * timing_.queue);
   }
   if (check.probes >= patience(now) && now >= check.first_probe + kLongestFade) {
     check.next_probe = kNever;
-    check.down_at = now + std::max(timeout, timing_.probe) + grace;
+    check.down_at = now + std::max(timeout, timing_.probe) + grace();
   }
 }
 

@@ -64,6 +64,8 @@ class Liveness {
   void on_round_trip(Duration trip);
   // The round trip was a probe's. An IHU's says less, since it may have come in a long frame.
   void on_answer(Time now, Duration trip);
+  // Its kernel answers probes and phones' packets, and last showed at that time that it forwards.
+  void on_forwarding(Time now, Time shown);
   // Something that should have been answered was not.
   void doubt(Time now);
   // Something relies on the link, and nothing would show if it had failed. It is probed unless it was heard
@@ -83,6 +85,9 @@ class Liveness {
   // How long the neighbour may go unheard by chance.
   Duration silence() const;
   State state() const { return state_; }
+  bool in_doubt() const { return check_ && state_ != State::down; }
+  // How often a kernel that only receives should say so.
+  Duration keepalive_gap() const;
   // A doubt has outlasted a round trip.
   bool overdue(Time now) const;
   bool hearing(Time now) const;
@@ -94,6 +99,7 @@ class Liveness {
   struct Check {
     Time began;
     Time doubted;            // earlier, if a stall made the check begin again
+    Time excused;            // when the neighbour's kernel last showed that the link works
     bool both_ways = false;  // hearing the neighbour does not end it
     int probes = 0;
     Time first_probe;
@@ -105,6 +111,7 @@ class Liveness {
   Time silent_at() const;
   Check& begin(Time now, bool both_ways);
   void recover();
+  Duration grace() const;
   int extra_probes() const;
   int patience(Time now) const;
 
@@ -112,6 +119,7 @@ class Liveness {
   State state_ = State::working;
   Time heard_;
   bool used_ = false;  // since then
+  bool kernel_answers_ = false;
   Duration their_hello_ = kHelloInterval;
   Time lapses_;  // unless the neighbour shows again that it hears us
   std::optional<Check> check_;

@@ -431,6 +431,7 @@ void Neighbours::publish(Neighbour& neighbour) {
                           .router = link.id(),
                           .detail = to_string(neighbour.at.address)});
     if (was_up) neighbour.queue.clear();
+    keep_alive(neighbour);
   }
   if (!std::exchange(neighbour.open, link.open())) {
     context_.count("neighbour_sessions");
@@ -440,6 +441,12 @@ void Neighbours::publish(Neighbour& neighbour) {
   }
   observer_.on_changed(neighbour, was_up);
   if (!neighbour.open) observer_.on_closed(neighbour);
+}
+
+void Neighbours::keep_alive(Neighbour& neighbour) {
+  const Duration gap = std::chrono::floor<std::chrono::milliseconds>(neighbour.link.keepalive_gap());
+  if (std::exchange(neighbour.keepalive_gap, gap) != gap)
+    context_.host.forwarding().keep_alive(neighbour.at, gap);
 }
 
 // A probe that waits for the budget looks like a silent neighbour, and many of those cut the budget further.
@@ -479,7 +486,10 @@ void Neighbours::on_carried(NeighbourId id) {
 void Neighbours::on_unanswered(const NextHop& to, bool stopped) {
   context_.count("neighbour_alarms");
   const auto found = std::ranges::find(table_, to, &Neighbour::at);
-  if (found != table_.end()) doubt(*found, stopped);
+  if (found == table_.end()) return;
+  // A late router reads alarms that the link has long since answered.
+  const auto shown = context_.host.forwarding().heard(to);
+  if (!shown || context_.now >= *shown + found->keepalive_gap) doubt(*found, stopped);
 }
 
 bool Neighbours::meeting() const {
@@ -504,9 +514,14 @@ void Neighbours::poll() {
   for (Interface& interface : interfaces_) interface.timing.grace = grace();
   const bool housekeeping = now >= housekeeping_due_;
   for (Neighbour& neighbour : table_) {
+    if (neighbour.link.in_doubt()) {
+      if (const auto shown = context_.host.forwarding().heard(neighbour.at))
+        neighbour.link.on_forwarding(now, *shown);
+    }
     if (!housekeeping && now < neighbour.link.due()) continue;
     neighbour.link.poll(now);
     publish(neighbour);
+    keep_alive(neighbour);
   }
   if (!housekeeping) return;
   housekeeping_due_ = now + kHousekeeping;

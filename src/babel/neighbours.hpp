@@ -31,6 +31,7 @@ struct Neighbour {
   uint16_t cost = kInfinity;
   uint16_t least_cost = kInfinity;
   bool tidemesh = false;
+  Duration keepalive_gap{};  // as the kernel has it
 
   bool up() const { return cost != kInfinity; }
   bool audible(Time now) const { return now < last_packet + 1s; }
@@ -110,6 +111,7 @@ class Neighbours {
   Time read_by(Time arrived) const;
   void notice_stall();
   void review_interfaces();
+  void keep_alive(Neighbour& neighbour);
   void doubt(Neighbour& neighbour, bool unanswered);
   void close(Neighbour& neighbour);
   void forget_if(const std::function<bool(const Neighbour&)>& unwanted);

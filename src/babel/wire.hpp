@@ -102,6 +102,7 @@ struct Probe {
   uint16_t rxcost = 0;
   uint16_t stamp = 0;  // milliseconds
   uint16_t your_stamp = 0;
+  uint16_t held = 0;  // milliseconds since that arrived
 };
 
 // Tells a router that must stay apart that the district has been ordered to switch to a staged change. Every

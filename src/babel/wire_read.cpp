@@ -219,7 +219,7 @@ class Parser {
   void read_probe(Reader& in) {
     const uint8_t flags = in.u8();
     tlvs_.emplace_back(Probe{(flags & kProbeAsks) != 0, (flags & kProbeAnswers) != 0, in.u32(), in.u32(),
-                             in.u16(), in.u16(), in.u16()});
+                             in.u16(), in.u16(), in.u16(), in.u16()});
   }
 
   void read_message(Bytes part, bool last) {

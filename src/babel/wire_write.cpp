@@ -110,6 +110,7 @@ void write(Writer& out, const Probe& probe) {
   Open tlv(out, kProbe);
   tlv->u8((probe.asks ? kProbeAsks : 0) | (probe.answers ? kProbeAnswers : 0));
   tlv->u32(probe.session).u32(probe.your_session).u16(probe.rxcost).u16(probe.stamp).u16(probe.your_stamp);
+  tlv->u16(probe.held);
 }
 
 void write(Writer& out, const Switched& switched) { Open(out, kSwitched)->u32(switched.change); }

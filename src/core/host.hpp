@@ -115,7 +115,7 @@ class Forwarding {
   // The kernel answers a neighbour's packets if it has sent it nothing for `gap`, and expects as much of the
   // neighbour's. See bpf::Watch.
   virtual void keep_alive(const NextHop& /*to*/, Duration /*gap*/) {}
-  // When any frame last came from it. Nothing unless its kernel is known to answer.
+  // When its kernel last showed that it forwards. Nothing unless that kernel is known to answer.
   virtual std::optional<Time> heard(const NextHop& /*from*/) { return std::nullopt; }
 };
 

@@ -2,6 +2,7 @@
 
 #include "linux/bpf/errors.hpp"
 #include "linux/bpf/forward.hpp"
+#include "linux/bpf/keepalive.hpp"
 
 // The programs on the mesh interfaces.
 namespace tidemesh::bpf {
@@ -18,29 +19,16 @@ INLINE void note_sender(__sk_buff* frame, const Packet& packet) {
   store(frame, ETH_HLEN, start, BPF_F_RECOMPUTE_CSUM);
 }
 
-// Of the neighbour whose MAC address is at that offset of the frame.
-INLINE const __u8* place_of(__sk_buff* frame, bool ethernet, __u64 offset) {
-  HopKey key{.interface = frame->ifindex};
-  if (ethernet) helper<BPF_FUNC_skb_load_bytes>(frame, offset, key.mac, ETH_ALEN);
-  return lookup<__u8>(&places, &key);
-}
-
-INLINE void watch_sent(__u8 place, __u64 now) {
-  const Alert alert{place, tables.watches[place].on_sent(now)};
-  if (alert.alarm != Alarm::none) helper<BPF_FUNC_ringbuf_output>(&alerts, &alert, sizeof alert, __u64{0});
-}
-
 // Packets that are neither from nor to the pool are the kernel's.
 extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
   Packet packet;
   const bool ethernet = is_ethernet(frame);
   const __u32 offset = ethernet ? ETH_HLEN : offset_in_tunnel(frame);
-  if (is_of_a_vlan(frame) || !packet.read(frame, offset)) return kPass;
+  if (is_of_a_vlan(frame) || !packet.read(frame, offset)) return take_keepalive(frame);
   if (is_border() && frame->ifindex == tables.queue.exit)
     return direction_of(packet) == UplinkQueue::up ? come_in_latched(frame) : go_out_by_hub();
   const bool on_link = stays_on_link(packet);
-  if (const __u8* place = place_of(frame, ethernet, ETH_ALEN))
-    tables.watches[*place].on_heard(helper<BPF_FUNC_ktime_get_ns, __u64>(), on_link ? 0 : frame->len);
+  watch_heard(frame, packet, ethernet);
   if (packet.v6 && ethernet && on_link && packet.port(frame) == kBabelPort) note_sender(frame, packet);
   // It may be for an interface that shares the cable. No router sends a phone's packet that way.
   if (ethernet && frame->pkt_type != PACKET_HOST) return kPass;
@@ -151,6 +139,7 @@ INLINE bool takes_outdated_route(__sk_buff* frame, const Packet& packet, bool et
 }
 
 extern "C" SECTION("tc") int mesh_out(__sk_buff* frame) {
+  if (becomes_keepalive(frame)) return make_keepalive(frame);
   Packet packet;
   const bool ethernet = is_ethernet(frame);
   const __u32 offset = ethernet ? ETH_HLEN : offset_in_tunnel(frame);

@@ -2,6 +2,8 @@
 
 #include <cassert>
 
+#include "linux/kernel/watches.hpp"
+
 namespace tidemesh::os {
 
 static_assert(bpf::kAnchors == kMaxAnchors && kMaxAnchors <= bpf::kLocal);
@@ -108,6 +110,14 @@ Traffic MapForwarding::traffic(const NextHop& to) {
   return {std::atomic_ref(outlet.passed).load(),      std::atomic_ref(outlet.queued).load(),
           std::atomic_ref(outlet.dropped).load(),     std::atomic_ref(outlet.waited).load(),
           std::atomic_ref(outlet.turns.given).load(), std::atomic_ref(watch.received()).load()};
+}
+
+void MapForwarding::keep_alive(const NextHop& to, Duration gap) {
+  set_gap(tables_.watches[next_hops_.place(to)], gap);
+}
+
+std::optional<Time> MapForwarding::heard(const NextHop& from) {
+  return last_forwarded(tables_.watches[next_hops_.place(from)], maps_.now());
 }
 
 }  // namespace tidemesh::os

@@ -34,6 +34,8 @@ class MapForwarding : public Forwarding {
   void forget_neighbour(const NextHop& at) override { next_hops_.release(at); }
   void pace(const NextHop& to, uint32_t ns_per_byte) override;
   Traffic traffic(const NextHop& to) override;
+  void keep_alive(const NextHop& to, Duration gap) override;
+  std::optional<Time> heard(const NextHop& from) override;
 
   // While the uplink works, packets that Babel has no route for take it, or are dropped unless it is open.
   void set_uplink(bool working);

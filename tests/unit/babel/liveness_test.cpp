@@ -76,5 +76,45 @@ TEST(Liveness, GivesUpASuspectLinkThatWasHeardOnceWithinASecond) {
   EXPECT_LT(now - Time{}, 100ms + 1s);
 }
 
+// The neighbour's daemon says nothing until `late`, and its kernel answers probes until `cut`.
+struct Silence {
+  Silence(Duration late, Duration cut, Duration grace = 0s) {
+    Measured link(0ms);
+    link.timing.grace = grace;
+    Liveness& liveness = link.liveness;
+    Time shown;
+    for (Time now = Time{} + 1ms; now < Time{} + 5s && down == 5s; now += 1ms) {
+      if (now >= Time{} + late) liveness.on_heard(now);
+      if (shown <= now) liveness.on_forwarding(now, shown);
+      liveness.poll(now);
+      if (now >= liveness.probe_due()) {
+        ++probes;
+        liveness.on_probe_sent(now);
+        if (now < Time{} + cut) shown = now + 4ms;
+      }
+      if (liveness.state() != Liveness::State::working) suspect = std::min(suspect, now - Time{});
+      if (liveness.state() == Liveness::State::down) down = now - Time{};
+    }
+  }
+
+  Duration suspect = 5s;
+  Duration down = 5s;
+  int probes = 0;
+};
+
+TEST(Liveness, DoesNotSuspectALateDaemonWhoseKernelAnswers) {
+  const Silence silence(800ms, 5s);
+  EXPECT_EQ(silence.suspect, 5s);
+  EXPECT_LE(silence.probes, 2);
+  EXPECT_EQ(Silence(1700ms, 5s, 900ms).suspect, 5s);
+}
+
+TEST(Liveness, GivesUpADeadDaemonThoughItsKernelAnswers) {
+  EXPECT_LT(Silence(5s, 5s).down, 1200ms);
+  EXPECT_LT(Silence(5s, 5s, 900ms).down, 2200ms);
+}
+
+TEST(Liveness, ALateRouterStillSoonSuspectsADeadLink) { EXPECT_LT(Silence(5s, 0s, 800ms).suspect, 600ms); }
+
 }  // namespace
 }  // namespace tidemesh::babel

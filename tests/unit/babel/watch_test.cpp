@@ -2,35 +2,92 @@
 
 #include <gtest/gtest.h>
 
-#include "base/time.hpp"
+#include <queue>
+
+#include "linux/kernel/watches.hpp"
 
 namespace tidemesh::bpf {
 namespace {
 
-// Sends a packet after each gap, and gives the times of the alarms. Until `answered`, one comes back for
-// each.
-std::vector<std::pair<Duration, Alarm>> alarms(Duration gap, Duration answered, Duration end) {
-  Watch watch{};
-  std::vector<std::pair<Duration, Alarm>> raised;
-  for (Duration t = 0s; t < end; t += gap) {
-    if (const Alarm alarm = watch.on_sent((1h + t) / 1ns); alarm != Alarm::none)
-      raised.emplace_back(t, alarm);
-    if (t < answered) watch.on_heard((1h + t + 5ms) / 1ns, 200);
+constexpr Duration kGap = 22ms;
+constexpr Duration kTrip = 5ms;
+
+__u64 at(Duration t) { return (1h + t) / 1ns; }
+
+// A flow from one kernel to another.
+struct Flow {
+  Duration spacing{};
+  Duration end{};
+  Duration cut = end;  // nothing comes back from then on
+  bool both_ways = false;
+  Duration gap = kGap;
+
+  std::vector<std::pair<Duration, Alarm>> alarms{};
+  int keepalives = 0;
+
+  Flow& run() {
+    Watch sender{};
+    Watch receiver{};
+    os::set_gap(sender, gap);
+    os::set_gap(receiver, gap);
+    std::queue<Duration> coming;
+    for (Duration t = 0s; t < end; t += spacing) {
+      for (; !coming.empty() && coming.front() <= t; coming.pop()) {
+        both_ways ? void(sender.on_phones_packet(at(coming.front()), 200))
+                  : sender.on_keepalive(at(coming.front()));
+      }
+      if (const Alarm alarm = sender.on_sent(at(t)); alarm != Alarm::none) alarms.emplace_back(t, alarm);
+      if (t >= cut) continue;
+      const bool owed = receiver.on_phones_packet(at(t), 200);
+      keepalives += owed ? 1 : 0;
+      if (both_ways) receiver.on_sent(at(t));
+      if (owed || both_ways) coming.push(t + kTrip);
+    }
+    return *this;
   }
-  return raised;
-}
+};
 
 TEST(Watch, IsQuietWhileAFlowIsAnsweredAndQuickOnceItIsNot) {
-  const auto raised = alarms(20ms, 10s, 10s + 130ms);
-  ASSERT_EQ(raised.size(), 2);
-  EXPECT_EQ(raised[0], std::pair(Duration(10s + 20ms), Alarm::stopped));
-  EXPECT_EQ(raised[1].second, Alarm::one_way);
+  const Flow flow = Flow{.spacing = 20ms, .end = 10s + 130ms, .cut = 10s, .both_ways = true}.run();
+  ASSERT_EQ(flow.alarms.size(), 2);
+  EXPECT_EQ(flow.alarms[0], std::pair(Duration(10s + 40ms), Alarm::stopped));
+  EXPECT_EQ(flow.alarms[1].second, Alarm::one_way);
+  EXPECT_LE(flow.keepalives, 1);
 }
 
-TEST(Watch, CostsLittleForAFlowThatGoesOneWayAndNothingForStrayPackets) {
-  EXPECT_NEAR(alarms(1ms, 0s, 10s).size(), 220, 10);
-  EXPECT_EQ(alarms(50ms, 0s, 60ms).size(), 1);
-  EXPECT_TRUE(alarms(200ms, 0s, 10s).empty());
+TEST(Watch, AFlowThatGoesOneWayWakesNoDaemonUntilItsLinkFails) {
+  for (const Duration spacing : {1ms, 10ms, 20ms, 50ms, 100ms}) {
+    const Flow flow = Flow{.spacing = spacing, .end = 11s, .cut = 10s}.run();
+    ASSERT_FALSE(flow.alarms.empty());
+    EXPECT_EQ(flow.alarms[0].second, Alarm::stopped);
+    EXPECT_GE(flow.alarms[0].first, 10s);
+    EXPECT_LE(flow.alarms[0].first, 10s + std::max<Duration>(40ms, spacing));
+    EXPECT_LE(flow.keepalives, 10s / kGap + 1);
+  }
+}
+
+TEST(Watch, CostsNothingForStrayPackets) {
+  const Flow flow = Flow{.spacing = 200ms, .end = 10s}.run();
+  EXPECT_TRUE(flow.alarms.empty());
+  EXPECT_EQ(flow.keepalives, 0);
+}
+
+TEST(Watch, LeavesALinkWithNoKeepalivesToItsDaemon) {
+  const Flow flow = Flow{.spacing = 10ms, .end = 10s, .gap = 0s}.run();
+  EXPECT_EQ(flow.keepalives, 0);
+  EXPECT_NEAR(flow.alarms.size(), 250, 10);
+}
+
+TEST(Watch, TellsWhenItsNeighbourForwardedOnlyOnceItHasAnswered) {
+  Watch watch{};
+  const Time now{100h};
+  const auto ns = [](Time time) { return time.time_since_epoch() / 1ns; };
+  watch.on_phones_packet(ns(now - 2s), 200);
+  EXPECT_FALSE(os::last_forwarded(watch, now));
+  watch.on_keepalive(ns(now - 1s));
+  watch.on_heard(ns(now));
+  EXPECT_LT(std::chrono::abs(os::last_forwarded(watch, now).value() - (now - 1s)), 100us);
+  EXPECT_LT(os::last_forwarded(watch, now + 50h).value(), now);
 }
 
 }  // namespace
