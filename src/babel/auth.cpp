@@ -62,21 +62,24 @@ size_t packet_overhead(const Settings& settings) {
   return kHeaderSize + kCounterTlvSize + macs;
 }
 
-Buffer Signer::seal(const Ipv6& from, const Ipv6& to, Bytes body) {
-  const bool keyed = !settings_.keys.empty();
-  Writer packet;
-  write_header(packet, body.size() + (keyed ? kCounterTlvSize : 0));
-  packet.put(body);
-  if (!keyed) return packet.take();
+Writer& Signer::begin() {
+  packet_.clear();
+  write_header(packet_, 0);
+  return packet_;
+}
 
-  write(packet, PacketCounter{counter_, index_});
-  if (++counter_ == 0) index_ = nonces_.next();
-  const size_t covered = packet.size();
-  for (const Key& key : signing_keys(settings_)) {
-    write_mac(packet,
-              PacketMac(settings_.mac_algorithm, key, from, to, packet.bytes().first(covered)).bytes());
+Bytes Signer::seal(const Ipv6& from, const Ipv6& to) {
+  if (!settings_.keys.empty()) {
+    write(packet_, PacketCounter{counter_, index_});
+    if (++counter_ == 0) index_ = nonces_.next();
   }
-  return packet.take();
+  const size_t covered = packet_.size();
+  packet_.patch(kHeaderSize - 2, covered - kHeaderSize, 2);
+  for (const Key& key : signing_keys(settings_)) {
+    write_mac(packet_,
+              PacketMac(settings_.mac_algorithm, key, from, to, packet_.bytes().first(covered)).bytes());
+  }
+  return packet_.bytes();
 }
 
 bool authentic(const Settings& settings, const Ipv6& from, const Ipv6& to, const Envelope& envelope) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bitset>
+#include <boost/container/static_vector.hpp>
 
 #include "babel/wire.hpp"
 #include "core/settings.hpp"
@@ -35,13 +36,16 @@ class Signer {
 
   // The longest body that seal() takes.
   size_t room() const { return kMaxPacket - packet_overhead(settings_); }
-  Buffer seal(const Ipv6& from, const Ipv6& to, Bytes body);
+  // The body is appended to what the first gives. The packet lasts until the next is begun.
+  Writer& begin();
+  Bytes seal(const Ipv6& from, const Ipv6& to);
 
  private:
   const Settings& settings_;
   Nonces& nonces_;
   Nonce index_;
   uint32_t counter_;
+  Writer packet_;
 };
 
 bool authentic(const Settings& settings, const Ipv6& from, const Ipv6& to, const Envelope& envelope);
@@ -71,7 +75,7 @@ class Freshness {
   bool answered(Time now, const std::vector<Tlv>& tlvs) const;
   void challenge(Time now, Nonces& nonces, Writer& out);
 
-  Buffer index_;
+  boost::container::static_vector<uint8_t, kMaxIndex> index_;
   Time index_expires_ = Time::min();
   ReplayWindow unicast_;
   ReplayWindow multicast_;

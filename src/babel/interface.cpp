@@ -1,5 +1,7 @@
 #include "babel/interface.hpp"
 
+#include <utility>
+
 namespace tidemesh::babel {
 namespace {
 
@@ -16,16 +18,17 @@ Interface::Interface(Context& context, Nonces& nonces, InterfaceId id, const Ipv
       signer_(context.settings, nonces),
       hello_seqno_(context.random.next()) {}
 
-void Interface::send(const Ipv6& to, const Chunks& chunks, Urgency urgency) {
-  auto next = chunks.begin();
+void Interface::send(const Ipv6& to, Bytes first, const Chunks& chunks, Urgency urgency) {
+  size_t next = 0;
   do {
-    Writer body;
-    if (to == kAllRouters) write(body, Hello{.seqno = hello_seqno_++, .interval = kAdvertisedHelloInterval});
-    if (to == kAllRouters && signature) write(body, *signature);
-    if (next != chunks.end()) body.put(*next++);
-    while (next != chunks.end() && body.size() + next->size() <= safe_room()) body.put(*next++);
-    context_.host.send_mesh(id_, to, signer_.seal(address_, to, body.bytes()), urgency);
-  } while (next != chunks.end());
+    Writer& out = signer_.begin();
+    if (to == kAllRouters) write(out, Hello{.seqno = hello_seqno_++, .interval = kAdvertisedHelloInterval});
+    if (to == kAllRouters && signature) write(out, *signature);
+    out.put(first.empty() && next < chunks.size() ? chunks[next++] : std::exchange(first, {}));
+    while (next < chunks.size() && out.size() - kHeaderSize + chunks[next].size() <= safe_room())
+      out.put(chunks[next++]);
+    context_.host.send_mesh(id_, to, signer_.seal(address_, to), urgency);
+  } while (next < chunks.size());
 }
 
 }  // namespace tidemesh::babel

@@ -2,13 +2,11 @@
 
 #include "babel/airtime.hpp"
 #include "babel/auth.hpp"
+#include "babel/chunks.hpp"
 #include "babel/liveness.hpp"
 #include "core/context.hpp"
 
 namespace tidemesh::babel {
-
-// Runs of TLVs, each of which must stay within one packet.
-using Chunks = std::vector<Buffer>;
 
 // A mesh interface that is up: packs chunks into packets, and puts a Hello in each multicast one.
 class Interface {
@@ -29,14 +27,14 @@ class Interface {
   // For the TLVs of one packet.
   size_t room() const { return signer_.room(); }
   size_t safe_room() const { return room() - (kMaxPacket - kSafePacket); }
-  // Chunks share a packet only within the safe room.
-  void send(const Ipv6& to, const Chunks& chunks, Urgency urgency);
+  // Chunks share a packet only within the safe room. `first` is one more, unless it is empty.
+  void send(const Ipv6& to, Bytes first, const Chunks& chunks, Urgency urgency);
 
   // Goes with every Hello once this interface's address is heard as a sender's, to show whose packet that is.
   std::optional<Identity> signature;
   Chunks multicast;
-  uint64_t last_multicast = 0;  // the number of the last that was queued here
   Urgency multicast_urgency = Urgency::routine;
+  Writer repeat;  // for the next Hello that has nothing else to carry
   Time hello_due;
   Time eager_until;  // Hellos go twice as often, so that the neighbours measure their links sooner
   Timing timing;

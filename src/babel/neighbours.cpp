@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/container/static_vector.hpp>
+#include <cassert>
 #include <utility>
 
 #include "base/chore.hpp"
@@ -25,7 +26,8 @@ constexpr Duration kHeardHold = 2s;
 constexpr size_t kMaxHeardPerHello = 3;
 // Longer than a neighbour takes to give up on this router's last incarnation.
 constexpr Duration kRetractionTime = 750ms;
-constexpr Duration kHousekeeping = 50ms;
+// A channel that is filling up shows first in the number of links that are in doubt.
+constexpr Duration kHousekeepingInDoubt = 50ms;
 constexpr Duration kStall = 220ms;
 // A packet that waited this long, or a link that was not watched for this long, proves nothing.
 constexpr Duration kLongStall = 2s;
@@ -125,30 +127,30 @@ void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, By
   if (!envelope) return context_.count("babel_malformed");
   if (!check_mac(from, to, *envelope)) return overhear(from, to, *envelope);
   lateness_.on_late(context_.now, context_.now - (multicast ? read_by(arrived) : arrived));
-  const auto tlvs = parse_body(envelope->body);
-  if (!tlvs) return context_.count("babel_malformed");
-  if (!from_another_router(from, *tlvs)) return;
-  if (multicast) take_handed(*tlvs);
+  if (!body_.parse(envelope->body)) return context_.count("babel_malformed");
+  const std::vector<Tlv>& tlvs = body_.tlvs();
+  if (!from_another_router(from, tlvs)) return;
+  if (multicast) take_handed(tlvs);
   // Its sender may be a thief, so it opens no link and says nothing. It only keeps a member's link alive, and
   // phones' packets flowing, until that member has been handed the new key.
   const bool outgoing = has_only_outgoing_key(from, to, *envelope);
-  if (outgoing && multicast) hand_records(*interface, *tlvs);
-  if (outgoing && !is_linked_member(from, *tlvs))
-    return note_stranger(from, "babel_bad_mac", "different key");
+  if (outgoing && multicast) hand_records(*interface, tlvs);
+  if (outgoing && !is_linked_member(from, tlvs)) return note_stranger(from, "babel_bad_mac", "different key");
   if (from.address == interface->address())
     return note_stranger(from, "babel_same_address", "has this router's link-local address");
 
   Neighbour* neighbour = find_or_add(from, *interface);
   if (!neighbour) return;
+  stir(neighbour->id);
   if (context_.now > neighbour->last_packet + kLongestMeeting) neighbour->met = context_.now;
   neighbour->last_packet = context_.now;
-  if (const auto* hello = babel::find<Hello>(*tlvs); hello && multicast) count_hello(*neighbour, *hello);
-  if (!neighbour->up()) note_heard(*neighbour, *tlvs);
-  if (!check_freshness(*neighbour, *tlvs, multicast)) return;
+  if (const auto* hello = babel::find<Hello>(tlvs); hello && multicast) count_hello(*neighbour, *hello);
+  if (!neighbour->up()) note_heard(*neighbour, tlvs);
+  if (!check_freshness(*neighbour, tlvs, multicast)) return;
   context_.host.forwarding().on_authentic(from, true);
-  read_link_tlvs(*neighbour, arrived, interface->address(), *tlvs);
+  read_link_tlvs(*neighbour, arrived, interface->address(), tlvs);
   if (std::exchange(neighbour->awaited, false) && neighbour->up()) observer_.on_changed(*neighbour, true);
-  if (neighbour->up() && !outgoing) observer_.on_tlvs(*neighbour, *tlvs, multicast);
+  if (neighbour->up() && !outgoing) observer_.on_tlvs(*neighbour, tlvs, multicast);
 }
 
 // When a router that keeps up reads a routine packet, at the latest.
@@ -230,11 +232,11 @@ bool Neighbours::is_linked_member(const NextHop& from, const std::vector<Tlv>& t
 // it. A replay can only repeat an order that was given.
 void Neighbours::overhear(const NextHop& from, const Ipv6& to, const Envelope& envelope) {
   if (to != kAllRouters || context_.settings.keys.empty()) return;
-  const auto tlvs = parse_body(envelope.body);
-  if (!tlvs) return;
-  take_handed(*tlvs);
-  hand_records(*find_interface(from.interface), *tlvs);
-  const auto* switched = babel::find<Switched>(*tlvs);
+  if (!body_.parse(envelope.body)) return;
+  const std::vector<Tlv>& tlvs = body_.tlvs();
+  take_handed(tlvs);
+  hand_records(*find_interface(from.interface), tlvs);
+  const auto* switched = babel::find<Switched>(tlvs);
   if (!switched) return;
   for (const MacAlgorithm algorithm : {MacAlgorithm::blake2s128, MacAlgorithm::hmac_sha256}) {
     Settings changed{.keys = context_.settings.keys};
@@ -256,7 +258,8 @@ void Neighbours::hand_records(Interface& interface, const std::vector<Tlv>& tlvs
   if (!sender || !context_.settings.operator_key) return;
   Writer chunk;
   for (const Buffer& record : context_.hand_to(sender->id.hardware())) write(chunk, Handed{record});
-  if (!chunk.empty()) enqueue(interface.multicast, chunk.take());
+  if (!chunk.empty() && has_room(interface.multicast))
+    interface.multicast.add([&](Writer& out) { out.put(chunk.bytes()); });
 }
 
 void Neighbours::note_stranger(const NextHop& at, std::string_view counter, std::string_view note) {
@@ -317,8 +320,8 @@ NeighbourId Neighbours::free_id(const NextHop& at) const {
 }
 
 Neighbour* Neighbours::find_or_add(const NextHop& at, Interface& interface) {
-  for (Neighbour& neighbour : table_) {
-    if (neighbour.at == at) return &neighbour;
+  for (const Slot& slot : slots_) {
+    if (slot.neighbour && slot.at == at) return slot.neighbour;
   }
   const auto full = [&] {
     return table_.size() == kMaxNeighbours ||
@@ -340,7 +343,8 @@ Neighbour* Neighbours::find_or_add(const NextHop& at, Interface& interface) {
                     .interface = &interface,
                     .link = Link(interface.timing, sessions_, hold, context_.now),
                     .met = context_.now});
-  return by_id_[id] = &table_.back();
+  slots_[id] = {.neighbour = &table_.back(), .at = at};
+  return &table_.back();
 }
 
 void Neighbours::read_identity(Neighbour& neighbour, Time arrived, const Identity& identity) {
@@ -369,8 +373,10 @@ void Neighbours::read_link_tlvs(Neighbour& neighbour, Time arrived, const Ipv6& 
   if (const auto* switched = babel::find<Switched>(tlvs); switched != nullptr && !neighbour.foreign.empty())
     context_.switch_heard = switched->change;
   link.on_heard(arrived);
-  if (const auto* probe = babel::find<Probe>(tlvs)) link.on_probe(now, arrived, *probe);
-  publish(neighbour);
+  if (const auto* probe = babel::find<Probe>(tlvs)) {
+    link.on_probe(now, arrived, *probe);
+    publish(neighbour);
+  }
   if (const auto* gauge = babel::find<Gauge>(tlvs)) link.on_gauge(now, *gauge);
   if (neighbour.open && link.narrow()) {
     context_.problem("babel_narrow_links",
@@ -390,7 +396,7 @@ void Neighbours::notice_stall() {
   const Duration gap = context_.now - std::exchange(last_run_, context_.now);
   if (interfaces_.empty() || gap <= interfaces_.front().timing.hello + kStall) return;
   for (Neighbour& neighbour : table_) {
-    neighbour.link.on_stall(context_.now, gap > kLongStall);
+    stir(neighbour.id)->link.on_stall(context_.now, gap > kLongStall);
     publish(neighbour);
   }
   if (!table_.empty()) context_.count("babel_stalls");
@@ -409,7 +415,8 @@ void Neighbours::forget_if(const std::function<bool(const Neighbour&)>& unwanted
     }
     close(*it);
     context_.host.forwarding().forget_neighbour(it->at);
-    by_id_[it->id] = nullptr;
+    slots_[it->id] = {};
+    stirred_.erase(std::remove(stirred_.begin(), stirred_.end(), it->id), stirred_.end());
     it = table_.erase(it);
   }
 }
@@ -454,11 +461,11 @@ void Neighbours::keep_alive(Neighbour& neighbour) {
 void Neighbours::doubt(Neighbour& neighbour, bool unanswered) {
   const Airtime& airtime = neighbour.interface->airtime;
   if (unanswered || airtime.affords(context_.now, Use::probes, kProbeSize, airtime.neighbours()))
-    neighbour.link.doubt(context_.now, unanswered);
+    stir(neighbour.id)->link.doubt(context_.now, unanswered);
 }
 
 void Neighbours::doubt(NeighbourId id, bool unanswered) {
-  if (Neighbour* neighbour = by_id_[id]) doubt(*neighbour, unanswered);
+  if (Neighbour* neighbour = stir(id)) doubt(*neighbour, unanswered);
 }
 
 bool Neighbours::confirm(NeighbourId id) {
@@ -466,7 +473,7 @@ bool Neighbours::confirm(NeighbourId id) {
   constexpr double kNearlyClean = 0.9;
   // Less than it takes another router to suspect a link.
   constexpr Duration kJustNow = 20ms;
-  Neighbour& neighbour = *by_id_[id];
+  Neighbour& neighbour = *slots_[id].neighbour;
   if (!neighbour.tidemesh || delivery_of(neighbour.link.txcost()) >= kNearlyClean ||
       context_.now < neighbour.last_packet + kJustNow)
     return true;
@@ -476,11 +483,11 @@ bool Neighbours::confirm(NeighbourId id) {
 }
 
 void Neighbours::doubt_long_frames(NeighbourId id) {
-  if (Neighbour* neighbour = by_id_[id]) neighbour->link.gauge(Gauge::kMessage).doubt(context_.now);
+  if (Neighbour* neighbour = stir(id)) neighbour->link.gauge(Gauge::kMessage).doubt(context_.now);
 }
 
 void Neighbours::on_carried(NeighbourId id) {
-  if (Neighbour* neighbour = by_id_[id]) neighbour->link.on_carried(context_.now);
+  if (Neighbour* neighbour = stir(id)) neighbour->link.on_carried(context_.now);
 }
 
 void Neighbours::on_unanswered(const NextHop& to, bool stopped) {
@@ -508,91 +515,137 @@ std::vector<RouterId> Neighbours::opening() const {
   return ids;
 }
 
+Neighbour* Neighbours::stir(NeighbourId id) {
+  Neighbour* neighbour = std::as_const(slots_)[id].neighbour;
+  if (neighbour && std::ranges::count(stirred_, id) == 0) stirred_.push_back(id);
+  return neighbour;
+}
+
 void Neighbours::poll() {
   notice_stall();
   const Time now = context_.now;
+  const bool housekeeping = now >= housekept_ + (doubting_ ? kHousekeepingInDoubt : kLongestSleep * 3 / 4);
+  if (!housekeeping && now < first_due_) return;
   for (Interface& interface : interfaces_) interface.timing.grace = grace();
-  const bool housekeeping = now >= housekeeping_due_;
-  for (Neighbour& neighbour : table_) {
-    if (neighbour.link.in_doubt()) {
-      if (const auto shown = context_.host.forwarding().heard(neighbour.at))
-        neighbour.link.on_forwarding(now, *shown);
+  for (const Slot& slot : slots_) {
+    if (!slot.neighbour || (!housekeeping && now < slot.due)) continue;
+    Neighbour* neighbour = stir(slot.neighbour->id);
+    if (neighbour->link.in_doubt()) {
+      if (const auto shown = context_.host.forwarding().heard(neighbour->at))
+        neighbour->link.on_forwarding(now, *shown);
     }
-    if (!housekeeping && now < neighbour.link.due()) continue;
-    neighbour.link.poll(now);
-    publish(neighbour);
-    keep_alive(neighbour);
+    neighbour->link.poll(context_.heard());
+    publish(*neighbour);
+    keep_alive(*neighbour);
   }
-  if (!housekeeping) return;
-  housekeeping_due_ = now + kHousekeeping;
+  if (housekeeping) keep_house();
+}
+
+void Neighbours::keep_house() {
+  const Time now = housekept_ = context_.now;
+  doubting_ = false;
   review_interfaces();
   forget_if([&](const Neighbour& old) { return !old.up() && now - old.last_packet > kNeighbourMemory; });
   std::erase_if(strangers_, [&](const Stranger& old) { return now - old.heard > kStrangerMemory; });
 }
 
-void Neighbours::send(NeighbourId id, Buffer chunk) {
-  Neighbour* neighbour = by_id_[id];
-  if (!neighbour) return;
-  // Bulk is paced by the link's loss.
-  Time& eager_until = neighbour->interface->eager_until;
-  if (chunk.size() > kMaxMessage / 2) eager_until = std::max(eager_until, context_.now + 1s);
-  enqueue(neighbour->queue, std::move(chunk));
+bool Neighbours::has_room(const Chunks& queue) {
+  if (queue.size() == kMaxQueuedChunks) context_.count("babel_queue_full");
+  return queue.size() < kMaxQueuedChunks;
 }
 
-void Neighbours::multicast(const Buffer& chunk, Urgency urgency) {
-  ++multicasts_;
-  for (const Neighbour& neighbour : table_) {
-    Interface& interface = *neighbour.interface;
-    if (!neighbour.up() || !neighbour.tidemesh) continue;
-    if (std::exchange(interface.last_multicast, multicasts_) == multicasts_) continue;
-    enqueue(interface.multicast, chunk);
+Chunks* Neighbours::queue_for(NeighbourId id, size_t bytes) {
+  Neighbour* neighbour = stir(id);
+  if (!neighbour) return nullptr;
+  // Bulk is paced by the link's loss.
+  Time& eager_until = neighbour->interface->eager_until;
+  if (bytes > kMaxMessage / 2) eager_until = std::max(eager_until, context_.now + 1s);
+  return has_room(neighbour->queue) ? &neighbour->queue : nullptr;
+}
+
+void Neighbours::send(NeighbourId id, Bytes chunk) {
+  if (Chunks* queue = queue_for(id, chunk.size())) queue->add([&](Writer& out) { out.put(chunk); });
+}
+
+void Neighbours::send_message(NeighbourId id, Bytes message) {
+  assert(message.size() <= kMaxMessage);
+  if (Chunks* queue = queue_for(id, message.size()))
+    queue->add([&](Writer& out) { write_message(out, message); });
+}
+
+void Neighbours::multicast(Bytes message, Urgency urgency) {
+  assert(message.size() <= kMaxMessage);
+  for (Interface& interface : interfaces_) {
+    const auto listens = [&](const Neighbour& each) {
+      return each.interface == &interface && each.up() && each.tidemesh;
+    };
+    if (std::ranges::none_of(table_, listens) || !has_room(interface.multicast)) continue;
+    interface.multicast.add([&](Writer& out) { write_message(out, message); });
     interface.multicast_urgency = std::max(interface.multicast_urgency, urgency);
+    interface.repeat.clear();
   }
 }
 
-void Neighbours::enqueue(Chunks& queue, Buffer chunk) {
-  if (queue.size() == kMaxQueuedChunks) return context_.count("babel_queue_full");
-  queue.push_back(std::move(chunk));
+void Neighbours::repeat_with_hello(Bytes message) {
+  for (Interface& interface : interfaces_) {
+    if (!interface.multicast.empty() && !interface.airtime.congested())
+      write_message(interface.repeat, message);
+  }
+}
+
+void Neighbours::set_beacon(Bytes message) {
+  beacon_.clear();
+  write_message(beacon_, message);
 }
 
 // Unicast goes first: it opens sessions and carries handovers, and a multicast packet may be long.
 Time Neighbours::flush() {
-  Time due = send_probes();
-  for (Neighbour& neighbour : table_) {
-    flush_unicast(neighbour);
-    for (const Gauge::Size size : {Gauge::kMessage, Gauge::kPacket}) send_gauges(neighbour, size);
-    due = std::min(due, neighbour.link.due());
+  const Time now = context_.now;
+  if (!stirred_.empty()) {
+    send_probes();
+    for (const NeighbourId id : stirred_) {
+      Neighbour& neighbour = *slots_[id].neighbour;
+      flush_unicast(neighbour);
+      for (const Gauge::Size size : {Gauge::kMessage, Gauge::kPacket}) send_gauges(neighbour, size);
+      Time ask = neighbour.link.ask_due();
+      if (ask != kNever) ask = std::max(ask, neighbour.interface->airtime.ready_at(now, Use::probes));
+      slots_[id].due = std::min(ask, neighbour.link.due());
+      doubting_ |= neighbour.link.in_doubt();
+    }
+    stirred_.clear();
+    first_due_ = std::ranges::min(slots_, {}, &Slot::due).due;
   }
+  Time due = first_due_;
   for (Interface& interface : interfaces_) {
-    if (context_.now >= interface.hello_due || !interface.multicast.empty()) flush_multicast(interface);
+    if (now >= interface.hello_due || !interface.multicast.empty()) flush_multicast(interface);
     due = std::min(due, interface.hello_due);
   }
-  due = std::max(due, context_.now);
-  asleep_until_ = context_.now < routine_until_ ? std::nullopt : std::optional(due);
+  due = std::max(due, now);
+  asleep_until_ = now < routine_until_ ? std::nullopt : std::optional(due);
   return due;
 }
 
 // Links that are up come first, and then those that have waited longest. An answer needs no budget, and so
 // neither does a question that goes with one.
-Time Neighbours::send_probes() {
+void Neighbours::send_probes() {
   const Time now = context_.now;
   boost::container::static_vector<Neighbour*, kMaxNeighbours> asking;
-  for (Neighbour& neighbour : table_) {
-    if (neighbour.link.owes_answer()) add_probe(neighbour);
-    if (neighbour.link.ask_due() != kNever) asking.push_back(&neighbour);
+  for (const NeighbourId id : stirred_) {
+    Neighbour& neighbour = *slots_[id].neighbour;
+    if (neighbour.link.owes_answer()) {
+      neighbour.probe = neighbour.link.take_probe(now);
+    } else if (now >= neighbour.link.ask_due()) {
+      asking.push_back(&neighbour);
+    }
   }
   std::ranges::sort(asking, {},
                     [](const Neighbour* n) { return std::tuple(!n->up(), n->link.ask_due(), n->id); });
-  Time due = kNever;
   for (Neighbour* neighbour : asking) {
     Airtime& airtime = neighbour->interface->airtime;
-    if (now >= neighbour->link.ask_due() && airtime.ready(now, Use::probes)) {
-      airtime.spend(now, Use::probes, kProbeSize, 2);
-      add_probe(*neighbour);
-    }
-    due = std::min(due, std::max(neighbour->link.ask_due(), airtime.ready_at(now, Use::probes)));
+    if (!airtime.ready(now, Use::probes)) continue;
+    airtime.spend(now, Use::probes, kProbeSize, 2);
+    neighbour->probe = neighbour->link.take_probe(now);
   }
-  return due;
 }
 
 Identity Neighbours::identity(const Interface& interface) const {
@@ -600,14 +653,6 @@ Identity Neighbours::identity(const Interface& interface) const {
   identity.stamp = stamp_of(context_.now);
   identity.hello = std::chrono::ceil<Centiseconds>(interface.timing.hello);
   return identity;
-}
-
-void Neighbours::add_probe(Neighbour& neighbour) {
-  Writer chunk;
-  chunk.put(std::exchange(neighbour.challenges, {}).bytes());
-  write(chunk, identity(*neighbour.interface));
-  write(chunk, neighbour.link.take_probe(context_.now));
-  neighbour.queue.insert(neighbour.queue.begin(), chunk.put(beacon_).take());
 }
 
 // Each is a packet of its own. A question needs no wake-up, since a Hello is always due about as soon.
@@ -623,7 +668,7 @@ void Neighbours::send_gauges(Neighbour& neighbour, Gauge::Size size) {
     if (kind == Gauge::kPadded)
       write_padding(chunk, size == Gauge::kMessage ? for_messages : interface.room());
     interface.airtime.spend(now, use, chunk.size());
-    interface.send(neighbour.at.address, {chunk.take()}, Urgency::urgent);
+    interface.send(neighbour.at.address, chunk.bytes(), {}, Urgency::urgent);
   };
   // In this order, a full queue drops the one whose loss is harmless.
   if (link.take_pair_owed(size) && interface.airtime.ready(now, Use::bulk)) {
@@ -639,14 +684,21 @@ void Neighbours::send_gauges(Neighbour& neighbour, Gauge::Size size) {
   gauge.on_asked(now, kProbesPerGauge * interface.timing.probe + link.round_trip().timeout());
 }
 
+// The neighbour's kernel knows a probe by the identity before it.
 void Neighbours::flush_unicast(Neighbour& neighbour) {
-  if (!neighbour.challenges.empty()) {
-    write(neighbour.challenges, identity(*neighbour.interface));
-    neighbour.queue.insert(neighbour.queue.begin(), std::exchange(neighbour.challenges, {}).take());
+  first_chunk_.clear();
+  if (neighbour.probe || !neighbour.challenges.empty()) {
+    write(first_chunk_, identity(*neighbour.interface));
+    if (const auto probe = std::exchange(neighbour.probe, {})) {
+      write(first_chunk_, *probe);
+      first_chunk_.put(beacon_.bytes());
+    }
+    first_chunk_.put(std::exchange(neighbour.challenges, {}).bytes());
+  } else if (neighbour.queue.empty()) {
+    return;
   }
-  if (neighbour.queue.empty()) return;
   neighbour.link.on_used();
-  neighbour.interface->send(neighbour.at.address, neighbour.queue, Urgency::urgent);
+  neighbour.interface->send(neighbour.at.address, first_chunk_.bytes(), neighbour.queue, Urgency::urgent);
   neighbour.queue.clear();
 }
 
@@ -678,8 +730,12 @@ void Neighbours::write_heard(Writer& out, const Interface& interface) const {
 
 void Neighbours::flush_multicast(Interface& interface) {
   const Time now = context_.now;
-  if (interface.multicast.empty() && !beacon_.empty()) interface.multicast.push_back(beacon_);
-  Writer chunk;
+  if (interface.multicast.empty()) {
+    interface.multicast.add([&](Writer& out) { out.put(interface.repeat.bytes()).put(beacon_.bytes()); });
+    interface.repeat.clear();
+  }
+  Writer& chunk = first_chunk_;
+  chunk.clear();
   write_ihus(chunk, interface);
   write_heard(chunk, interface);
   if (now < retracting_until_) write(chunk, Update{.interval = kNoRefresh});
@@ -691,12 +747,9 @@ void Neighbours::flush_multicast(Interface& interface) {
   if (const uint32_t change = outsider ? context_.switch_ordered() : 0) write(chunk, Switched{change});
   // An IHU never travels without the identity, so no tidemesh router takes this one for a stock router.
   // A stranger may have a new key for this router, if it knows who this is.
-  if (!chunk.empty() || (outsider && context_.settings.operator_key)) {
-    write(chunk, identity(interface));
-    interface.multicast.insert(interface.multicast.begin(), chunk.take());
-  }
+  if (!chunk.empty() || (outsider && context_.settings.operator_key)) write(chunk, identity(interface));
   if (interface.signature) interface.signature = identity(interface);
-  interface.send(kAllRouters, interface.multicast,
+  interface.send(kAllRouters, chunk.bytes(), interface.multicast,
                  std::exchange(interface.multicast_urgency, Urgency::routine));
   interface.multicast.clear();
   const bool eager = now < interface.eager_until && interface.timing.hello == kHelloInterval;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <functional>
 #include <list>
 
@@ -22,6 +23,7 @@ struct Neighbour {
   std::pair<RouterId, Time> heard_us{{},
                                      Time::min()};  // likewise: who last said so with the link down, and when
   Writer challenges;
+  std::optional<Probe> probe;  // that is about to go
   Chunks queue;
   std::string_view foreign;  // why a tidemesh router is kept apart
   bool awaited = false;      // see Speaker::confirm
@@ -63,11 +65,13 @@ class Neighbours {
   void poll();
   Time flush();
 
-  void send(NeighbourId id, Buffer chunk);
+  void send(NeighbourId id, Bytes chunk);
+  void send_message(NeighbourId id, Bytes message);
   // On each interface that has a working tidemesh neighbour.
-  void multicast(const Buffer& chunk, Urgency urgency);
+  void multicast(Bytes message, Urgency urgency);
+  void repeat_with_hello(Bytes message);
   // Goes in each multicast packet that carries no other message, and with each probe.
-  void set_beacon(Buffer chunk) { beacon_ = std::move(chunk); }
+  void set_beacon(Bytes message);
   void doubt(NeighbourId id, bool unanswered);
   bool confirm(NeighbourId id);
   void doubt_long_frames(NeighbourId id);
@@ -81,7 +85,7 @@ class Neighbours {
   Duration routine_wait() const;
   bool meeting() const;
   std::vector<RouterId> opening() const;
-  const Neighbour* find(NeighbourId id) const { return by_id_[id]; }
+  const Neighbour* find(NeighbourId id) const { return slots_[id].neighbour; }
   std::vector<NeighbourView> views() const;
 
  private:
@@ -90,6 +94,13 @@ class Neighbours {
     NextHop at;
     Time heard;
     std::string_view note;
+  };
+
+  // All that a turn needs to know of a neighbour that it does not visit.
+  struct Slot {
+    Time due = kNever;
+    Neighbour* neighbour = nullptr;
+    NextHop at;
   };
 
   Interface* find_interface(InterfaceId id);
@@ -116,10 +127,12 @@ class Neighbours {
   void close(Neighbour& neighbour);
   void forget_if(const std::function<bool(const Neighbour&)>& unwanted);
   void publish(Neighbour& neighbour);
-  void enqueue(Chunks& queue, Buffer chunk);
+  bool has_room(const Chunks& queue);
+  Chunks* queue_for(NeighbourId id, size_t bytes);
+  Neighbour* stir(NeighbourId id);
+  void keep_house();
   Identity identity(const Interface& interface) const;
-  Time send_probes();
-  void add_probe(Neighbour& neighbour);
+  void send_probes();
   void send_gauges(Neighbour& neighbour, Gauge::Size size);
   void flush_unicast(Neighbour& neighbour);
   void write_ihus(Writer& out, const Interface& interface);
@@ -130,19 +143,24 @@ class Neighbours {
   Observer& observer_;
   Nonces nonces_;
   Identity identity_;
-  Buffer beacon_;
+  Writer beacon_;
+  Writer first_chunk_;
+  Body body_;
   Lateness lateness_;
   // Each daemon starts elsewhere, or it could take an echo of the last one's session for its own.
   uint32_t sessions_ = mix(context_.id.value) >> 33;
-  uint64_t multicasts_ = 0;
   Time last_run_;
   Time routine_until_ = Time::min();
   std::optional<Time> asleep_until_;  // none while it looks for routine news
-  Time housekeeping_due_ = Time::min();
+  Time housekept_ = Time::min();
+  bool doubting_ = false;  // some link was in doubt then, or has been since
+  // A turn visits only the neighbours that something has happened to, or whose time has come.
+  boost::container::small_vector<NeighbourId, 8> stirred_;
+  PerNeighbour<Slot> slots_;
+  Time first_due_ = kNever;
   Time retracting_until_ = kNever;
   std::list<Interface> interfaces_;
   std::list<Neighbour> table_;
-  PerNeighbour<Neighbour*> by_id_;
   std::map<LinkNumber, Preserved::Link> last_links_;  // the last daemon's
   std::vector<Stranger> strangers_;
 };

@@ -81,13 +81,14 @@ void PrefixRoutes::on_opened(const Neighbour& neighbour) {
 }
 
 void PrefixRoutes::on_closed(const Neighbour& neighbour) {
-  advertisers_.at(neighbour.id).abandon();
+  advertiser_of(neighbour.id).abandon();
   advertisers_.erase(neighbour.id);
   tolls_.at(neighbour.id) = 0;
   drop_routes_from(neighbour.id);
 }
 
 void PrefixRoutes::on_changed(const Neighbour& neighbour) {
+  advertise_at_ = context_.now;
   table_.for_each([&](Index index) {
     if (table_[index].route_from(neighbour.id)) select(index);
   });
@@ -128,10 +129,21 @@ void PrefixRoutes::drop_routes_from(NeighbourId neighbour) {
   });
 }
 
+// Whatever is done with it may bring its time forward.
+Advertiser& PrefixRoutes::advertiser_of(NeighbourId neighbour) {
+  advertise_at_ = context_.now;
+  return advertisers_.at(neighbour);
+}
+
 void PrefixRoutes::on_tlvs(const Neighbour& neighbour, const std::vector<Tlv>& tlvs, bool multicast) {
   // What a tidemesh router multicasts about routes is for its stock neighbours.
   if (multicast && neighbour.tidemesh) return;
-  Advertiser& advertiser = advertisers_.at(neighbour.id);
+  if (std::ranges::all_of(tlvs, [](const Tlv& tlv) {
+        return std::holds_alternative<Message>(tlv) || std::holds_alternative<PacketCounter>(tlv);
+      })) {
+    return;
+  }
+  Advertiser& advertiser = advertiser_of(neighbour.id);
   bool admitted = !neighbour.tidemesh;
   for (const Tlv& tlv : tlvs) {
     if (const auto* update = std::get_if<Update>(&tlv)) {
@@ -198,7 +210,7 @@ void PrefixRoutes::on_seqno_request(NeighbourId from, const SeqnoRequest& reques
   const Destination& destination = table_[*index];
   const uint16_t seqno = destination.advertised.seqno;
   if (destination.origin != request.origin || seqno == request.seqno || newer(seqno, request.seqno)) {
-    advertisers_.at(from).answer(*index);
+    advertiser_of(from).answer(*index);
   } else if (destination.originated()) {
     // Another uplink may have raised the shared seqno many times.
     originate(*index, request.origin == kUplinks ? request.seqno - seqno : 1);
@@ -228,7 +240,7 @@ void PrefixRoutes::ask(const Route& route, SeqnoRequest request) {
   if (!neighbours_.find(route.neighbour)->tidemesh && route.origin == request.origin &&
       newer(request.seqno, farthest))
     request.seqno = farthest;
-  advertisers_.at(route.neighbour).request(request);
+  advertiser_of(route.neighbour).request(request);
 }
 
 void PrefixRoutes::announce(const Prefix& prefix, bool last_resort) {
@@ -441,6 +453,7 @@ void PrefixRoutes::advertise(Index index, RouterId origin, Distance distance, bo
     context_.host.keep_uplink_seqno(destination.prefix.v4, feasibility.seqno);
   }
   const bool urgent = news || destination.prefix.length == 0;
+  advertise_at_ = context_.now;
   for (auto& [id, advertiser] : advertisers_) advertiser.offer(index, urgent);
 }
 
@@ -558,14 +571,16 @@ void PrefixRoutes::sweep() {
 Time PrefixRoutes::flush() {
   Time due = std::min(put_off_due_, requests_.empty() ? kNever : requests_.top().first);
   if (!selecting_ && !context_.restarting) due = neighbours_.retracting_until();
+  if (context_.now < advertise_at_) return std::min(due, advertise_at_);
+  advertise_at_ = kNever;
   for (auto& [id, advertiser] : advertisers_) {
     Time next = advertiser.due();
     for (; next <= context_.now; next = advertiser.due()) {
-      if (auto chunk = advertiser.take()) neighbours_.send(id, std::move(*chunk));
+      if (auto chunk = advertiser.take()) neighbours_.send(id, *chunk);
     }
-    due = std::min(due, next);
+    advertise_at_ = std::min(advertise_at_, next);
   }
-  return due;
+  return std::min(due, advertise_at_);
 }
 
 RouteView PrefixRoutes::view_of(const Prefix& prefix) const {

@@ -35,6 +35,7 @@ class PrefixRoutes {
   RouteView view_of(const Prefix& prefix) const;
 
  private:
+  Advertiser& advertiser_of(NeighbourId neighbour);
   using Index = RouteTable::Index;
 
   void on_update(const Neighbour& neighbour, const Update& update);
@@ -72,6 +73,7 @@ class PrefixRoutes {
   Speaker::Listener& listener_;
   RouteTable table_;
   std::map<NeighbourId, Advertiser> advertisers_;
+  Time advertise_at_ = kNever;  // none of them is due before
   std::array<uint16_t, kMaxNeighbours> batch_numbers_{};
   std::array<uint16_t, kMaxNeighbours> tolls_{};
   // Each destination is here once at most.

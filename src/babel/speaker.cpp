@@ -1,21 +1,9 @@
 #include "babel/speaker.hpp"
 
-#include <cassert>
-
 #include "babel/prefix_routes.hpp"
 #include "babel/restart_watch.hpp"
 
 namespace tidemesh::babel {
-namespace {
-
-Buffer message_chunk(Bytes message) {
-  assert(message.size() <= kMaxMessage);
-  Writer chunk;
-  write_message(chunk, message);
-  return chunk.take();
-}
-
-}  // namespace
 
 size_t longest_message(const Settings& settings) {
   return std::clamp(kSafePacket - packet_overhead(settings) - kMessageOverhead, kLeastLongestMessage,
@@ -122,14 +110,14 @@ bool Speaker::hears_last_resort(const Prefix& prefix) const {
 void Speaker::set_toll(NeighbourId neighbour, uint16_t toll) { parts_->routes.set_toll(neighbour, toll); }
 
 void Speaker::send(NeighbourId neighbour, Bytes message) {
-  parts_->neighbours.send(neighbour, message_chunk(message));
+  parts_->neighbours.send_message(neighbour, message);
 }
 
-void Speaker::multicast(Bytes message, Urgency urgency) {
-  parts_->neighbours.multicast(message_chunk(message), urgency);
-}
+void Speaker::multicast(Bytes message, Urgency urgency) { parts_->neighbours.multicast(message, urgency); }
 
-void Speaker::set_beacon(Bytes message) { parts_->neighbours.set_beacon(message_chunk(message)); }
+void Speaker::set_beacon(Bytes message) { parts_->neighbours.set_beacon(message); }
+
+void Speaker::repeat_with_hello(Bytes message) { parts_->neighbours.repeat_with_hello(message); }
 
 void Speaker::doubt(NeighbourId neighbour, bool unanswered) {
   parts_->neighbours.doubt(neighbour, unanswered);
@@ -172,6 +160,11 @@ double Speaker::delivery(NeighbourId neighbour) const {
 bool Speaker::weak(NeighbourId neighbour) const {
   const Neighbour* found = parts_->neighbours.find(neighbour);
   return found && found->link.weak_there();
+}
+
+Time Speaker::heard(NeighbourId neighbour) const {
+  const Neighbour* found = parts_->neighbours.find(neighbour);
+  return found ? found->link.heard() : Time{};
 }
 
 RoundTrip Speaker::round_trip(NeighbourId neighbour) const {

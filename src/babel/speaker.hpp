@@ -83,6 +83,8 @@ class Speaker {
   void multicast(Bytes message, Urgency urgency = Urgency::routine);
   // A short message that is repeated whenever a Hello or a probe has to go anyway.
   void set_beacon(Bytes message);
+  // The message that has just been multicast goes once more, if the next multicast is a bare Hello.
+  void repeat_with_hello(Bytes message);
   // Probes the link, which is suspect if that fails. Unless something has gone `unanswered`, having heard the
   // neighbour lately will do.
   void doubt(NeighbourId neighbour, bool unanswered);
@@ -108,6 +110,8 @@ class Speaker {
   double delivery(NeighbourId neighbour) const;
   // The neighbour misses most of the longest packets, whatever the delivery of short ones.
   bool weak(NeighbourId neighbour) const;
+  // When its daemon's last packet arrived.
+  Time heard(NeighbourId neighbour) const;
   RoundTrip round_trip(NeighbourId neighbour) const;
   // Several times how late this router has lately run, which is nothing on one that keeps up.
   Duration grace() const;

@@ -20,6 +20,7 @@ inline constexpr size_t kSafePacket = 1280 - 40 - 8;
 // The headers of the longest message's TLVs, and a Hello.
 inline constexpr size_t kMessageOverhead = 18;
 inline constexpr size_t kHeaderSize = 4;
+inline constexpr size_t kMaxIndex = 32;
 
 // Of tidemesh's own TLVs and of the messages in them. New fields and messages need no new version, since a
 // router skips those that it does not know.
@@ -130,7 +131,7 @@ struct Gauge {
 };
 
 struct Message {
-  Buffer bytes;
+  Bytes bytes;
 };
 
 using Tlv =
@@ -147,8 +148,17 @@ struct Envelope {
 std::optional<Envelope> open_envelope(Bytes packet);
 bool has_mac(Bytes trailer, Bytes mac);
 
-// Leaves out the TLVs that a receiver must ignore, and gives nothing if any TLV is malformed.
-std::optional<std::vector<Tlv>> parse_body(Bytes body);
+// A packet's TLVs, less those that a receiver must ignore. They point into the packet and into this.
+class Body {
+ public:
+  // False, and with no TLVs, if any is malformed. It uses the last packet's room again.
+  bool parse(Bytes body);
+  const std::vector<Tlv>& tlvs() const { return tlvs_; }
+
+ private:
+  std::vector<Tlv> tlvs_;
+  Buffer joined_;  // messages of several parts
+};
 
 template <class T>
 const T* find(const std::vector<Tlv>& tlvs) {

@@ -10,7 +10,6 @@ namespace {
 
 using namespace codes;
 
-constexpr size_t kMaxIndex = 32;
 constexpr size_t kMaxNonce = 192;
 
 // TLVs and sub-TLVs are framed alike.
@@ -62,16 +61,16 @@ Prefix read_prefix(Reader& in, uint8_t as, uint8_t length) {
 
 class Parser {
  public:
-  std::optional<std::vector<Tlv>> parse(Bytes body) {
-    tlvs_.reserve(4);
+  Parser(std::vector<Tlv>& tlvs, Buffer& joined) : tlvs_(tlvs), joined_(joined) {}
+
+  bool parse(Bytes body) {
     Reader in(body);
     for_each_tlv(in, [&](uint8_t type, Bytes value) {
       Reader fields(value);
       read(type, fields);
       if (!fields.ok()) in.fail();
     });
-    if (!in.ok() || !message_.empty()) return std::nullopt;
-    return std::move(tlvs_);
+    return in.ok() && message_start_ == joined_.size();
   }
 
  private:
@@ -223,12 +222,18 @@ class Parser {
   }
 
   void read_message(Bytes part, bool last) {
-    message_.insert(message_.end(), part.begin(), part.end());
-    if (last) tlvs_.emplace_back(Message{std::exchange(message_, {})});
+    if (!last || message_start_ < joined_.size()) {
+      joined_.insert(joined_.end(), part.begin(), part.end());
+      part = Bytes(joined_).subspan(message_start_);
+    }
+    if (!last) return;
+    tlvs_.emplace_back(Message{part});
+    message_start_ = joined_.size();
   }
 
-  std::vector<Tlv> tlvs_;
-  Buffer message_;
+  std::vector<Tlv>& tlvs_;
+  Buffer& joined_;  // has room for the whole body, so it never moves
+  size_t message_start_ = 0;
   // The parser state of RFC 8966 §4.5.
   std::array<std::optional<Ipv6>, kEncodings> default_prefix_;
   std::optional<RouterId> origin_;
@@ -254,6 +259,16 @@ bool has_mac(Bytes trailer, Bytes mac) {
   return found;
 }
 
-std::optional<std::vector<Tlv>> parse_body(Bytes body) { return Parser().parse(body); }
+bool Body::parse(Bytes body) {
+  // A long list of prefixes is rare.
+  constexpr size_t kTlvsKept = 32;
+  if (tlvs_.capacity() > kTlvsKept) tlvs_ = std::vector<Tlv>();
+  tlvs_.clear();
+  joined_.clear();
+  joined_.reserve(body.size());
+  const bool ok = Parser(tlvs_, joined_).parse(body);
+  if (!ok) tlvs_.clear();
+  return ok;
+}
 
 }  // namespace tidemesh::babel

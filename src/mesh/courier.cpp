@@ -33,20 +33,25 @@ void Courier::forward(Ends ends, uint8_t hops, Bytes payload) {
   }
   Bundle& bundle = bundles_.at(*via);
   const size_t room = babel::longest_message(context_.settings) - kBundleHeader;
-  if (bundle.bytes + Letter::kMaxHeader + payload.size() > room) {
-    if (links_.letters_ready_at(*via) > context_.now) return context_.count("mesh.routed_dropped");
+  Held letter{ends, static_cast<uint8_t>(hops + 1), {payload.begin(), payload.end()}};
+  if (bundle.bytes + letter.bytes() > room && links_.letters_ready_at(*via) <= context_.now)
     flush(*via, bundle);
-  }
-  if (bundle.payloads.empty()) bundle.last = {bundle.peer, context_.id};
-  const auto unless = [](RouterId id, RouterId last) {
-    return id != last ? std::optional(id) : std::nullopt;
-  };
-  bundle.out.letters.push_back({unless(ends.to, bundle.last.to), unless(ends.from, bundle.last.from),
-                                static_cast<uint8_t>(hops + 1),
-                                bundle.payloads.emplace_back(payload.begin(), payload.end())});
-  bundle.bytes += Letter::kMaxHeader + payload.size();
-  bundle.last = ends;
+  bundle.bytes += letter.bytes();
+  bundle.letters.push_back(std::move(letter));
+  while (bundle.bytes > room) shed(bundle);
   waiting_ = true;
+}
+
+// The topic that takes most room loses its last letter. Questions are repeated until they are answered, and
+// would otherwise crowd out their own answers.
+void Courier::shed(Bundle& bundle) {
+  std::array<uint16_t, UINT8_MAX + 1> taken{};
+  for (const Held& letter : bundle.letters) taken.at(letter.topic()) += letter.bytes();
+  const auto last = std::ranges::max_element(bundle.letters.rbegin(), bundle.letters.rend(), {},
+                                             [&](const Held& letter) { return taken.at(letter.topic()); });
+  bundle.bytes -= last->bytes();
+  bundle.letters.erase(std::next(last).base());
+  context_.count("mesh.routed_dropped");
 }
 
 void Courier::on_letters(NeighbourId neighbour, const Letters& bundle) {
@@ -60,8 +65,18 @@ void Courier::on_letters(NeighbourId neighbour, const Letters& bundle) {
 }
 
 void Courier::flush(NeighbourId neighbour, Bundle& bundle) {
-  links_.send_letters(neighbour, encode(std::exchange(bundle.out, {})));
-  bundle.payloads.clear();
+  const auto unless = [](RouterId id, RouterId last) {
+    return id != last ? std::optional(id) : std::nullopt;
+  };
+  Ends last{bundle.peer, context_.id};
+  out_.letters.clear();
+  for (const auto& [ends, hops, payload] : bundle.letters) {
+    out_.letters.push_back(
+        {unless(ends.to, last.to), unless(ends.from, last.from), hops, {payload.data(), payload.size()}});
+    last = ends;
+  }
+  links_.send_letters(neighbour, encode(out_));
+  bundle.letters.clear();
   bundle.bytes = 0;
 }
 
@@ -70,7 +85,7 @@ Time Courier::poll() {
   Time due = kNever;
   if (!std::exchange(waiting_, false)) return due;
   for (auto& [neighbour, bundle] : bundles_) {
-    if (bundle.payloads.empty()) continue;
+    if (bundle.letters.empty()) continue;
     const Time ready = links_.letters_ready_at(neighbour);
     const bool rides = links_.frame_going(neighbour);
     const Time own_frame = std::max(bundle.frames.ready_at(now, 1),

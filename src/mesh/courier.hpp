@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include "mesh/messages.hpp"
 #include "mesh/pacer.hpp"
 #include "mesh/routes.hpp"
@@ -32,17 +34,25 @@ class Courier {
     RouterId from;
   };
 
+  struct Held {
+    Ends ends;
+    uint8_t hops = 0;
+    boost::container::small_vector<uint8_t, 64> payload;
+
+    size_t bytes() const { return Letter::kMaxHeader + payload.size(); }
+    uint8_t topic() const { return payload.empty() ? 0 : payload.front(); }
+  };
+
   struct Bundle {
     RouterId peer;
-    Letters out;
-    std::vector<Buffer> payloads;  // which `out` points into
+    std::vector<Held> letters;
     size_t bytes = 0;
-    Ends last;
     TokenBucket frames;
     TokenBucket headers;  // of frames that a link with nothing to spare must carry all the same
   };
 
   void forward(Ends ends, uint8_t hops, Bytes payload);
+  void shed(Bundle& bundle);
   void flush(NeighbourId neighbour, Bundle& bundle);
 
   Context& context_;
@@ -52,6 +62,7 @@ class Courier {
   const Pacer& pacer_;
   Mesh::Listener& listener_;
   ByNeighbour<Bundle> bundles_;
+  Letters out_;
   bool waiting_ = false;
 };
 

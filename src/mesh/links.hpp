@@ -44,7 +44,7 @@ class Links {
   void doubt(NeighbourId neighbour) { speaker_.doubt(neighbour, true); }
   // So many requests running have not brought all that is wanted.
   void on_asking_again(NeighbourId neighbour, unsigned times) {
-    if (times >= kSeldomLost) speaker_.doubt_long_frames(neighbour);
+    if (times >= kSeldomLost && !thin(neighbour)) speaker_.doubt_long_frames(neighbour);
   }
   std::vector<RouterId> opening() const { return speaker_.opening(); }
   // Each repair counts as the loss of one of these. The previous batch goes along, if that is cheaper than
@@ -59,8 +59,15 @@ class Links {
   // The neighbour keeps losing repairs, so the link is slower than it is said to be.
   void on_congestion(NeighbourId neighbour);
 
+  // A message that left at `sent` waited long, though control took only that `share` of the configured rate.
+  void on_full_queue(NeighbourId neighbour, Time sent, double share);
+
+  // Its queue has lately been full, which also explains the loss of long frames.
+  bool thin(NeighbourId neighbour) const { return thinness(budgets_.at(neighbour)) > 1; }
+
   // Between short frames of one kind, whose headers alone could fill a thin link.
   Duration least_gap() const;
+  Duration least_gap(NeighbourId neighbour) const;
   // Seconds of the link's time that messages have taken so far.
   double spent(NeighbourId neighbour) const { return budgets_.at(neighbour).spent; }
   double spent_on_bulk(NeighbourId neighbour) const { return budgets_.at(neighbour).spent_on_bulk; }
@@ -101,12 +108,14 @@ class Links {
     Time last_unicast;
     Time congested;
     double slowdown = 1;  // as of `congested`
+    bool full = false;    // a queue showed it, so it holds for messages that cannot wait too
   };
 
   void multicast(Bytes message, Urgency urgency, Use use, bool own_frame = true);
   void spend(NeighbourId neighbour, Use use, Bytes message);
   bool worth_repeating(Bytes batch) const;
   double slowdown(const Budget& budget) const;
+  double thinness(const Budget& budget) const { return budget.full ? slowdown(budget) : 1; }
   double least_slowdown() const;
   double frame_time(Bytes message) const;
   double unicast_time(NeighbourId neighbour, Bytes message) const;

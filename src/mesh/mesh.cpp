@@ -12,6 +12,9 @@ namespace tidemesh::mesh {
 namespace {
 
 constexpr Duration kSweepInterval = 5s;
+constexpr Duration kReviewInterval = 150ms;
+// Of the batches that one shows to have been missed.
+constexpr Sequence kMostCounted = 8;
 // Far too short for the numbers of a neighbour's batches to come round again.
 constexpr Duration kLongestPause = 60s;
 // A router this new wants the best routes soon, and its links are expected to be busy.
@@ -88,9 +91,12 @@ class Mesh::Parts {
   Time follow_restarts();
   void sweep();
   void measure_district();
+  void review_links();
 
   babel::Speaker& speaker_;
-  std::map<NeighbourId, Rarity> rarities_;  // one for each session, at most
+  ByNeighbour<std::pair<Rarity, Sequence>>
+      rarities_;  // with the next new batch; one for each session, at most
+  Time reviewed_at_ = Time::min();
   NeighbourId first_polled_ = 0;
   uint32_t farthest_ = 0;
   Time sweep_at_ = context.now + kSweepInterval;
@@ -138,10 +144,16 @@ void Mesh::Parts::review(NeighbourId neighbour, Session& session) {
 }
 
 void Mesh::Parts::on_message(NeighbourId from, const Batch& batch) {
-  Rarity& rarity = rarities_[from];
-  rarity.on_batch(context.now);
-  speaker_.expect_routine_until(rarity.in_doubt_until(context.now));
-  sessions.at(from).on_message(batch);
+  auto& [rarity, next] = rarities_.try_emplace(from, Rarity(), batch.number).first->second;
+  if (!follows(next, batch.number)) {
+    for (Sequence count = std::min(batch.number + 1 - next, kMostCounted); count > 0; --count)
+      rarity.on_batch(context.now);
+    next = batch.number + 1;
+    speaker_.expect_routine_until(rarity.in_doubt_until(context.now));
+  }
+  Session& session = sessions.at(from);
+  if (batch.span != session.span()) reviewed_at_ = Time::min();
+  session.on_message(batch);
 }
 
 void Mesh::Parts::on_message(NeighbourId from, const Fetch& fetch) {
@@ -248,19 +260,25 @@ Time Mesh::Parts::follow_restarts() {
   return due;
 }
 
-Time Mesh::Parts::poll() {
-  if (sweep_at_ <= context.now) sweep();
+void Mesh::Parts::review_links() {
+  reviewed_at_ = context.now;
   measure_district();
-  Time due = std::min({sweep_at_, routes.poll(), follow_restarts()});
-  const std::vector<Anchor> missed = routes.take_missed();
-  for (auto& [neighbour, session] : sessions) {
-    for (const Anchor anchor : missed) session.need(anchor);
+  for (const auto& [neighbour, session] : sessions) {
     if (session.paused_since()) continue;
     routes.set_toll(neighbour, pacer.toll(neighbour));
     if (session.lag() > kMostLag) lagging_until[neighbour] = context.now + kLagRemembered;
   }
   for (const auto& [neighbour, until] : lagging_until) routes.set_lagging(neighbour, until > context.now);
   std::erase_if(lagging_until, [&](const auto& entry) { return entry.second <= context.now; });
+}
+
+Time Mesh::Parts::poll() {
+  if (sweep_at_ <= context.now) sweep();
+  if (context.now >= reviewed_at_ + kReviewInterval) review_links();
+  Time due = std::min({sweep_at_, routes.poll(), follow_restarts()});
+  for (const Anchor anchor : routes.take_missed()) {
+    for (auto& [neighbour, session] : sessions) session.need(anchor);
+  }
   due = std::min(due, poll_sessions());
   if (!fetches.empty()) due = std::min(due, serve_fetches());
   due = std::min(due, outbox.poll());
@@ -318,7 +336,6 @@ void Mesh::on_message(NeighbourId neighbour, Bytes message, bool /*multicast*/) 
   const auto found = parts_->sessions.find(neighbour);
   if (found == parts_->sessions.end()) return;
   Session& session = found->second;
-  parts_->pacer.on_heard(neighbour);
   Reader in(message);
   const auto topic = static_cast<Topic>(in.u8());
   if (!dispatch(*parts_, neighbour, topic, in)) {

@@ -13,6 +13,8 @@ constexpr Duration kInterval = 50ms;
 constexpr Duration kQuietInterval = 250ms;
 constexpr uint32_t kBytesPerEcho = 4000;
 constexpr size_t kMostUnanswered = 64;
+constexpr size_t kFewUnanswered = 3;
+constexpr size_t kChoked = 16;
 constexpr Duration kLongTrip = 1s;
 // With less than this share going to phones there is no pace to find, and echoes would only fill the air.
 constexpr double kIdle = 0.001;
@@ -85,6 +87,7 @@ void Pacer::add(NeighbourId neighbour, RouterId id) {
 void Pacer::remove(NeighbourId neighbour) {
   if (earlier_.size() >= babel::kMaxNeighbours) earlier_.erase(earlier_.begin());
   Pace& pace = paces_.at(neighbour);
+  pace.heard_at = speaker_.heard(neighbour);
   if (pace.stifled()) {
     // Packets still follow their trails, and would keep the queue too full for the link to come back.
     context_.host.forwarding().pace(pace.hop, std::lround(1e9 / kSlowestLink));
@@ -103,7 +106,15 @@ Duration Pacer::usual_interval() const { return std::max(kInterval, links_.least
 Duration Pacer::interval(const Pace& pace) const {
   const bool rising = pace.prompt_echoes > 0 && pace.limited_at > context_.now - usual_interval() - kInterval;
   if (rising) return kInterval;
-  return std::max(usual_interval(), pace.capacity < kLight ? pace.frame_time(pace.capacity) / 2 : 0s);
+  return std::max({usual_interval(), pace.least_gap,
+                   pace.capacity < kLight ? pace.frame_time(pace.capacity) / 2 : Duration{}});
+}
+
+// On a long link an echo is always on its way, and a daemon that is late has said nothing else either.
+bool Pacer::misses_answer(NeighbourId neighbour, const Pace& pace) const {
+  if (pace.unanswered.empty()) return false;
+  const Duration trip = std::max(links_.round_trip(neighbour).smoothed(), pace.trip);
+  return pace.wait > kFullQueue || pace.heard_at > pace.unanswered.front().stamped + trip + kLongQueue;
 }
 
 // What the configured rate comes to after retries.
@@ -121,7 +132,8 @@ Duration Pacer::Pace::frame_time(double share) const {
 // may only be long.
 bool Pacer::Pace::stifled() const {
   const Duration patience = least_echo_trip == Duration::max() ? kLongTrip : 3 * kInterval;
-  return unanswered.size() > 3 && heard_at > std::max(base.at, unanswered.front().stamped) + patience;
+  return unanswered.size() > kFewUnanswered &&
+         heard_at > std::max(base.at, unanswered.front().stamped) + patience;
 }
 
 // On a very slow link an echo waits for half a frame even with no queue.
@@ -132,6 +144,7 @@ Duration Pacer::Pace::aim() const {
 
 void Pacer::apply(NeighbourId neighbour, Pace& pace) {
   pace.bytes_per_second = bytes_per_second(neighbour);
+  if (!pace.unanswered.empty()) pace.heard_at = speaker_.heard(neighbour);
   double share = std::max({pace.capacity - pace.control, pace.capacity / 4, pace.least()});
   // A queue that overflows drops the echoes too. But silence after a short wait is only a late daemon.
   if (pace.stifled() || (pace.wait > kFullQueue && pace.unanswered.size() > 3 && !pace.plateau.lossless()))
@@ -181,36 +194,51 @@ void Pacer::look(NeighbourId neighbour, Pace& pace) {
   const bool overloaded = (slow || traffic.dropped - before.dropped > passed / 20) && pace.bulk < kCatchingUp;
   pace.toll = std::clamp(pace.toll + seconds * (overloaded ? kTollRise : -kTollFall), 0.0, kMostToll);
   speaker_.set_toll(neighbour, 2 * toll(neighbour));  // Babel's costs are twice the mesh's
-  context_.count("mesh.paced_bytes_dropped", traffic.dropped - before.dropped);
+  if (traffic.dropped != before.dropped)
+    context_.count("mesh.paced_bytes_dropped", traffic.dropped - before.dropped);
+  pace.least_gap = links_.least_gap(neighbour);
   const bool loaded = std::max(pace.phones, latest) > std::min(pace.capacity, 1.0) / 2;
   // Any burst waits a little. Only a pace that is nearly all used, or that drops, holds phones back.
   const bool used = std::max(pace.phones, latest) + pace.control > 0.8 * pace.capacity;
   if ((traffic.queued != before.queued && used) || traffic.dropped != before.dropped) pace.limited_at = now;
+  if (pace.stifled() && pace.unanswered.size() >= kChoked && now >= pace.cut_at + kQuietInterval)
+    choke(neighbour, pace);
   apply(neighbour, pace);
 
-  const bool busy =
-      loaded || traffic.dropped != before.dropped || (!pace.unanswered.empty() && pace.phones > kIdle);
+  const bool missed = misses_answer(neighbour, pace);
+  const bool busy = loaded || traffic.dropped != before.dropped || (missed && pace.phones > kIdle) ||
+                    pace.least_gap > usual_interval();
   busy_ = busy_ || busy;
   pace.unechoed += passed;
   const bool enough = pace.unechoed >= kBytesPerEcho || (!pace.base.delay && pace.unechoed > 0);
   if (!busy && (!enough || now < pace.echoed_at + kQuietInterval)) return;
-  if (pace.unechoed > 0) speaker_.on_carried(neighbour);
-  pace.echoed_at = now;
+  // More echoes would only be more work for a daemon that is late.
+  if (pace.unanswered.size() <= kFewUnanswered || now < pace.heard_at + kQuietInterval) echo(neighbour, pace);
+}
+
+// A link that had only faded would be down by now, so this one's queue drops every echo.
+void Pacer::choke(NeighbourId neighbour, Pace& pace) {
+  pace.capacity = std::max(std::min(pace.capacity, kLight) / 2, pace.least());
+  pace.cut_at = context_.now;
+  links_.on_full_queue(neighbour, context_.now, pace.control);
+  context_.count("mesh.pace_cuts");
+}
+
+void Pacer::echo(NeighbourId neighbour, Pace& pace) {
+  if (pace.unechoed > 0 && !links_.thin(neighbour)) speaker_.on_carried(neighbour);
+  pace.echoed_at = context_.now;
   pace.unechoed = 0;
   if (pace.unanswered.size() == kMostUnanswered) pace.unanswered.erase(pace.unanswered.begin());
-  pace.unanswered.push_back({now, std::nullopt, pace.allowed, traffic.passed});
-  links_.send(neighbour, encode(Echo{stamp_of(now)}));
+  pace.unanswered.push_back({context_.now, std::nullopt, pace.allowed, pace.seen.passed});
+  links_.send(neighbour, encode(Echo{stamp_of(context_.now)}));
+  echoed_ = true;
 }
 
 void Pacer::on_sent(Time left) {
+  if (!std::exchange(echoed_, false)) return;
   for (auto& [neighbour, pace] : paces_) {
     if (!pace.unanswered.empty() && !pace.unanswered.back().left) pace.unanswered.back().left = left;
   }
-}
-
-void Pacer::on_heard(NeighbourId neighbour) {
-  if (const auto found = paces_.find(neighbour); found != paces_.end())
-    found->second.heard_at = context_.arrived;
 }
 
 void Pacer::on_echo(NeighbourId neighbour, const Echo& echo) {
@@ -239,6 +267,7 @@ void Pacer::on_echoed(NeighbourId neighbour, const Echoed& echoed) {
   // shows only in round trips. It shows in every one, unlike a stall or a queue on the way back.
   const Duration trip = context_.arrived - sent - 1us * echoed.kept - std::max(wait, held);
   pace.least_echo_trip = std::min(pace.least_echo_trip, trip);
+  pace.trip = trip;
   const bool overflows = lost && pace.least_echo_trip - kFullQueue > pace.least_trip;
   // The daemon's own delay is no queue. But it may have come after the echo left, so a wait that it could
   // account for shows nothing.
@@ -251,6 +280,9 @@ void Pacer::on_echoed(NeighbourId neighbour, const Echoed& echoed) {
   } else if (wait - held > aim) {
     adjust(pace, sent, wait - held, lost);
   }
+  // No pace can empty a queue that the routers' own messages keep full.
+  if (lost && trip + wait - kFullQueue > pace.least_trip && pace.phones < pace.control)
+    links_.on_full_queue(neighbour, sent, pace.control);
   apply(neighbour, pace);
 }
 

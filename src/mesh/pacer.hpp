@@ -24,7 +24,6 @@ class Pacer {
   void restore(const Preserved& preserved);
   void add(NeighbourId neighbour, RouterId id);
   void remove(NeighbourId neighbour);
-  void on_heard(NeighbourId neighbour);
   void on_echo(NeighbourId neighbour, const Echo& echo);
   void on_echoed(NeighbourId neighbour, const Echoed& echoed);
   Time poll();
@@ -83,6 +82,8 @@ class Pacer {
     std::vector<SentEcho> unanswered;  // the latest kMostUnanswered, oldest first
     int prompt_echoes = 0;             // in a row
     Duration wait{};                   // of the last echo
+    Duration trip{};                   // likewise
+    Duration least_gap{};
     Base base;
     Plateau plateau;
     double unqueued = 0;                         // the capacity before the present long wait
@@ -99,6 +100,9 @@ class Pacer {
 
   Duration usual_interval() const;
   Duration interval(const Pace& pace) const;
+  bool misses_answer(NeighbourId neighbour, const Pace& pace) const;
+  void choke(NeighbourId neighbour, Pace& pace);
+  void echo(NeighbourId neighbour, Pace& pace);
   void look(NeighbourId neighbour, Pace& pace);
   void measure(Pace& pace, const Traffic& traffic) const;
   Duration wait_of(Pace& pace, const Echoed& echoed, bool lost) const;
@@ -110,10 +114,11 @@ class Pacer {
   Context& context_;
   babel::Speaker& speaker_;
   Links& links_;
-  std::map<NeighbourId, Pace> paces_;
-  std::vector<Earlier> earlier_;  // of the last kMaxNeighbours links that are not up, oldest first
   Time look_at_;
   bool busy_ = false;
+  bool echoed_ = false;  // since on_sent()
+  ByNeighbour<Pace> paces_;
+  std::vector<Earlier> earlier_;  // of the last kMaxNeighbours links that are not up, oldest first
 };
 
 }  // namespace tidemesh::mesh

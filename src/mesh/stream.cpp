@@ -28,6 +28,7 @@ const KeptBatch* Outbox::find(Sequence sequence) const {
 
 void Outbox::on_request(NeighbourId neighbour, const Request& request) {
   auto& [wanted, repaired] = repairs_[neighbour];
+  asked_ = true;
   for (const Sequence sequence : request.numbers) {
     if (wanted.size() == kRingSize || std::ranges::find(wanted, sequence) != wanted.end()) continue;
     wanted.push_back(sequence);
@@ -52,6 +53,7 @@ void Outbox::repair(NeighbourId neighbour, Repairs& repairs) {
 
 // The oldest batch goes first, since the neighbours may share one radio's budget.
 Time Outbox::poll() {
+  if (!asked_) return kNever;
   for (;;) {
     std::pair<Time, int> first{kNever, 0};
     NeighbourId chosen = 0;
@@ -61,6 +63,7 @@ Time Outbox::poll() {
                            static_cast<int>(repairs.wanted.front() - next_));
       if (turn < first) std::tie(first, chosen) = std::pair(turn, neighbour);
     }
+    asked_ = first.first != kNever;
     if (first.first > context_.now) return first.first;
     repair(chosen, repairs_.at(chosen));
   }

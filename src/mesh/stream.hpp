@@ -37,9 +37,10 @@ class Outbox {
 
   Context& context_;
   Links& links_;
-  std::array<std::optional<KeptBatch>, kRingSize> ring_;
   Sequence next_ = 0;
+  bool asked_ = false;  // for a repair that has yet to go
   ByNeighbour<Repairs> repairs_;
+  std::array<std::optional<KeptBatch>, kRingSize> ring_;
 };
 
 // One neighbour's batches, from a given number on.

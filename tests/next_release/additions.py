@@ -22,12 +22,9 @@ PRELUDE = """#include "core/topic.hpp"
 ADDITIONS = {
     # A field on every message: to a neighbour, to any router, and in a parcel.
     "babel/speaker.cpp": {
-        "send(neighbour, message_chunk(message))":
-            "send(neighbour, message_chunk(with_field(message, kLeastLongestMessage)))",
-        "multicast(message_chunk(message)":
-            "multicast(message_chunk(with_field(message, kLeastLongestMessage))",
-        "set_beacon(message_chunk(message)":
-            "set_beacon(message_chunk(with_field(message, kLeastLongestMessage))",
+        "send_message(neighbour, message)": "send_message(neighbour, with_field(message, kLeastLongestMessage))",
+        "multicast(message, urgency)": "multicast(with_field(message, kLeastLongestMessage), urgency)",
+        "set_beacon(message)": "set_beacon(with_field(message, kLeastLongestMessage))",
     },
     "mesh/courier.cpp": {
         "context_.id}, 0, payload);": "context_.id}, 0, with_field(payload, kMaxPayload));",
@@ -43,7 +40,7 @@ ADDITIONS = {
     # A field on Identity and on Probe.
     "babel/wire_write.cpp": {
         ".u8(identity.hello.count())": "OLD.varint(999)",
-        ".u16(probe.your_stamp)": "OLD.varint(999)",
+        "->u16(probe.held)": "OLD.varint(999)",
     },
     # A message of a new topic. Its version tells how many records of the new kinds it has.
     "admin/admin.cpp": {

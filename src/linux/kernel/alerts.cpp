@@ -9,7 +9,7 @@ Alerts::Alerts(EventLoop& loop, const Programs& programs, const NextHops& next_h
       handler_(std::move(handler)),
       ring_(ring_buffer__new(programs.alerts().get(), on_alert, this, nullptr), ring_buffer__free) {
   if (!ring_) fail(errno, "cannot map the ring of alerts");
-  loop.watch(programs.alerts(), [this] { ring_buffer__consume(ring_.get()); });
+  loop.watch_packets(programs.alerts(), [this] { ring_buffer__consume(ring_.get()); });
 }
 
 int Alerts::on_alert(void* self, void* alert, size_t /*size*/) {

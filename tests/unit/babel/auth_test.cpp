@@ -101,8 +101,8 @@ TEST(Auth, AWrappingCounterTakesANewIndex) {
   babel::Signer signer(settings, nonces, 0xfffffffe);
   std::vector<Buffer> indices;
   for (const uint32_t expected : {0xfffffffeU, 0xffffffffU, 0U}) {
-    const Buffer packet = signer.seal(address_of(0), address_of(1), {});
-    Reader counter(Bytes(packet).subspan(babel::kHeaderSize + 2));
+    signer.begin();
+    Reader counter(signer.seal(address_of(0), address_of(1)).subspan(babel::kHeaderSize + 2));
     EXPECT_EQ(counter.u32(), expected);
     const Bytes index = counter.take(8);
     indices.emplace_back(index.begin(), index.end());

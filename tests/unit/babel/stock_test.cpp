@@ -11,8 +11,9 @@ class Stock : public testing::Test {
   Stock() : net_(1, 1, Settings{.pool = default_settings().pool}) {
     net_.tap = [this](const Packet& packet) {
       EXPECT_LE(packet.bytes.size(), 1280 - 48);
-      const auto tlvs = parse_body(Bytes(packet.bytes).subspan(kHeaderSize));
-      for (const Tlv& tlv : tlvs.value_or(std::vector<Tlv>{})) hear(tlv, packet.to == kAllRouters);
+      Body body;
+      body.parse(Bytes(packet.bytes).subspan(kHeaderSize));
+      for (const Tlv& tlv : body.tlvs()) hear(tlv, packet.to == kAllRouters);
     };
     net_[0].speaker.announce(phone(0));
     live(2s);

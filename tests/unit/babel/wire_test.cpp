@@ -20,10 +20,10 @@ Buffer hex(const std::string& text) {
 
 // One line for each update in the body.
 std::string updates_in(const std::string& body) {
-  const auto tlvs = parse_body(hex(body));
-  if (!tlvs) return "malformed";
+  Body parsed;
+  if (!parsed.parse(hex(body))) return "malformed";
   std::ostringstream text;
-  for (const Tlv& tlv : *tlvs) {
+  for (const Tlv& tlv : parsed.tlvs()) {
     const auto& update = std::get<Update>(tlv);
     text << (update.prefix ? to_string(*update.prefix) : "all") << " from " << update.origin.value
          << " metric " << update.distance.metric << "\n";
@@ -106,7 +106,9 @@ TEST(Wire, MutatedBodiesGiveOnlyValidPrefixes) {
   for (int round = 0; round < 50000; ++round) {
     Buffer body = valid;
     for (int i = 0; i < 2; ++i) body[random.below(body.size())] = random.next() >> random.below(64);
-    for (const Tlv& tlv : parse_body(body).value_or(std::vector<Tlv>{})) {
+    Body parsed;
+    parsed.parse(body);
+    for (const Tlv& tlv : parsed.tlvs()) {
       const auto* update = std::get_if<Update>(&tlv);
       if (!update || !update->prefix) continue;
       ASSERT_EQ(parse_prefix(to_string(*update->prefix)), update->prefix);
