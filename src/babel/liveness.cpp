@@ -21,6 +21,7 @@ constexpr Duration kFirstLapse = 7s;
 constexpr int kSuspectProbes = 2;
 // Retries and the stamps' rounding add this much to a round trip on a free channel.
 constexpr Duration kUsualJitter = 4ms;
+constexpr Duration kShortTrip = 10ms;
 constexpr Duration kLongestQueue = 12ms;
 // On a busy channel, checks take air that phones need. A false suspicion there moves traffic to longer paths,
 // which fills the channel further.
@@ -209,7 +210,9 @@ void Liveness::on_probe_sent(Time now) {
   // At a fixed spacing, every probe may meet a steady flow's queue just as it is full.
   const Duration mean_gap = std::max(timing_.probe, timeout / 8);
   const Duration gap = Random(now.time_since_epoch().count()).between(mean_gap * 3 / 4, mean_gap * 5 / 4);
-  const Duration answer = round_trip_.smoothed() + kUsualJitter + timing_.queue;
+  // On a trunk the second follows the first as closely as on any link.
+  const Duration way = round_trip_.measured() ? std::max(least_trip_ - kShortTrip, Duration{}) : 0s;
+  const Duration answer = round_trip_.smoothed() - way + kUsualJitter + timing_.queue;
   check.next_probe = now + (check.probes < kSuspectProbes ? std::min(answer, gap) : gap);
   if (check.probes >= kSuspectProbes + extra_probes() / 2 && state_ == State::working) {
     check.suspect_at =

@@ -588,8 +588,7 @@ void Neighbours::multicast(Bytes message, Urgency urgency) {
 
 void Neighbours::repeat_with_hello(Bytes message) {
   for (Interface& interface : interfaces_) {
-    if (!interface.multicast.empty() && !interface.airtime.congested())
-      write_message(interface.repeat, message);
+    if (!interface.multicast.empty()) write_message(interface.repeat, message);
   }
 }
 

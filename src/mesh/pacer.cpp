@@ -194,8 +194,7 @@ void Pacer::look(NeighbourId neighbour, Pace& pace) {
   const bool overloaded = (slow || traffic.dropped - before.dropped > passed / 20) && pace.bulk < kCatchingUp;
   pace.toll = std::clamp(pace.toll + seconds * (overloaded ? kTollRise : -kTollFall), 0.0, kMostToll);
   speaker_.set_toll(neighbour, 2 * toll(neighbour));  // Babel's costs are twice the mesh's
-  if (traffic.dropped != before.dropped)
-    context_.count("mesh.paced_bytes_dropped", traffic.dropped - before.dropped);
+  context_.count("mesh.paced_bytes_dropped", traffic.dropped - before.dropped);
   pace.least_gap = links_.least_gap(neighbour);
   const bool loaded = std::max(pace.phones, latest) > std::min(pace.capacity, 1.0) / 2;
   // Any burst waits a little. Only a pace that is nearly all used, or that drops, holds phones back.

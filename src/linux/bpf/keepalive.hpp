@@ -61,9 +61,8 @@ INLINE void watch_heard(__sk_buff* frame, const Packet& packet, bool ethernet) {
 // For any other frame that does.
 INLINE int take_keepalive(__sk_buff* frame) {
   if (frame->protocol != swapped(kKeepaliveType) || is_of_a_vlan(frame)) return kPass;
-  const __u8* place = place_of(frame, true, ETH_ALEN);
-  if (place == nullptr) return kPass;
-  tables.watches[*place].on_keepalive(helper<BPF_FUNC_ktime_get_ns, __u64>());
+  if (const __u8* place = place_of(frame, true, ETH_ALEN))
+    tables.watches[*place].on_keepalive(helper<BPF_FUNC_ktime_get_ns, __u64>());
   return TC_ACT_STOLEN;
 }
 

@@ -7,17 +7,17 @@ namespace {
 
 // A link whose round trip is 6 ms, on a radio whose answers have lately waited so long.
 struct Measured {
-  explicit Measured(Duration queue) : timing{.queue = queue} {
+  explicit Measured(Duration queue, Duration trip = 6ms) : timing{.queue = queue} {
     liveness.start(Time{});
-    for (int i = 0; i < 100; ++i) liveness.on_round_trip(6ms);
+    for (int i = 0; i < 100; ++i) liveness.on_round_trip(trip);
   }
 
   Timing timing;
   Liveness liveness{timing};
 };
 
-Duration time_to_suspect(Duration queue) {
-  Measured link(queue);
+Duration time_to_suspect(Duration queue, Duration trip = 6ms) {
+  Measured link(queue, trip);
   Time now;
   link.liveness.doubt(now);
   for (; link.liveness.state() == Liveness::State::working; now += 1ms) {
@@ -32,6 +32,8 @@ TEST(Liveness, IsSlowerToSuspectALinkOnABusyChannel) {
   EXPECT_GT(time_to_suspect(5ms), 60ms);
   EXPECT_LT(time_to_suspect(5ms), 80ms);
 }
+
+TEST(Liveness, SuspectsATrunkInLittleOverOneRoundTrip) { EXPECT_LT(time_to_suspect(0ms, 44ms), 75ms); }
 
 TEST(Liveness, OneLostProbeMakesNoSuspicion) {
   Measured link(0ms);
