@@ -97,7 +97,9 @@ void Liveness::on_heard(Time arrived) {
   if (returned) {
     check_.reset();
     begin(arrived, true);
-  } else if (check_ && !check_->both_ways) {
+  } else if (check_ && !check_->both_ways &&
+             (check_->probes == 0 || arrived >= check_->began + least_trip() / 2)) {
+    // One that was already on its way shows nothing.
     recover();
   }
 }
@@ -176,8 +178,8 @@ Duration Liveness::grace() const {
 
 Duration Liveness::keepalive_gap() const {
   const Duration least = kLeastKeepaliveGap * timing_.probe.count() / Timing{}.probe.count();
-  const Duration trip = least_trip_ == Duration::max() ? 0s : least_trip_;
-  return std::min(std::max(least, trip / 2) + kQueuesBetweenChecks * timing_.queue, kLongestKeepaliveGap);
+  return std::min(std::max(least, least_trip() / 2) + kQueuesBetweenChecks * timing_.queue,
+                  kLongestKeepaliveGap);
 }
 
 // A link that is congested or has no retries shows it by near misses, long before it fails five probes.
@@ -211,7 +213,7 @@ void Liveness::on_probe_sent(Time now) {
   const Duration mean_gap = std::max(timing_.probe, timeout / 8);
   const Duration gap = Random(now.time_since_epoch().count()).between(mean_gap * 3 / 4, mean_gap * 5 / 4);
   // On a trunk the second follows the first as closely as on any link.
-  const Duration way = round_trip_.measured() ? std::max(least_trip_ - kShortTrip, Duration{}) : 0s;
+  const Duration way = std::max(least_trip() - kShortTrip, Duration{});
   const Duration answer = round_trip_.smoothed() - way + kUsualJitter + timing_.queue;
   check.next_probe = now + (check.probes < kSuspectProbes ? std::min(answer, gap) : gap);
   if (check.probes >= kSuspectProbes + extra_probes() / 2 && state_ == State::working) {

@@ -112,6 +112,7 @@ class Liveness {
   Check& begin(Time now, bool both_ways);
   void recover();
   Duration grace() const;
+  Duration least_trip() const { return round_trip_.measured() ? least_trip_ : 0s; }
   int extra_probes() const;
   int patience(Time now) const;
 
