@@ -15,7 +15,7 @@ Worse, the daemons did the checking. So a late neighbour looked like a dead link
 ## What was built
 
 1. **Keepalives** (RFC 5534). A kernel that gets a flow or a probe, and has sent nothing back for 22 ms, copies the frame, cuts it to 64 bytes and returns it. The daemon reads from the kernel when the last one came, and only then decides. A keepalive is not signed, so it can only put off a verdict, by 0.4 to 1.3 s.
-2. **Echoes.** One that was still on its way made a link count as busy. So a long link, or a late neighbour, drew twenty a second for good. That was all of `checks-fill-a-link-that-turns-thin-and-slow`, in which probes had been blamed: they were 0.8 of 179 frames a second.
+2. **Echoes.** One that was still on its way made a link count as busy. So a long link, or a late neighbour, drew twenty a second for good. That was all of `checks-fill-a-link-that-turns-thin-and-slow`, in which probes had been blamed: they were 0.8 of 179 frames a second. A lightly used link is also timed after 10 kB in place of 4, which alone took a simulated `rush` on 150 routers from 4,073 frames to 3,712 in its median second.
 3. **A short batch goes again with the next bare Hello,** and a copy no longer counts toward the 50 ms looks for routine news.
 4. **A turn visits only the neighbours that something has happened to,** and packets are parsed and built in room that is used again.
 5. **Control's budgets follow a link whose queue overflows,** and a full bundle of letters sheds from its largest topic.

@@ -11,7 +11,7 @@ constexpr Duration kInterval = 50ms;
 
 // A link with less to carry is timed only now and then, to know its delay with no queue.
 constexpr Duration kQuietInterval = 250ms;
-constexpr uint32_t kBytesPerEcho = 4000;
+constexpr uint32_t kBytesPerEcho = 10000;
 constexpr size_t kMostUnanswered = 64;
 constexpr size_t kFewUnanswered = 3;
 constexpr size_t kChoked = 16;
