@@ -97,9 +97,7 @@ void Liveness::on_heard(Time arrived) {
   if (returned) {
     check_.reset();
     begin(arrived, true);
-  } else if (check_ && !check_->both_ways &&
-             (check_->probes == 0 || arrived >= check_->began + least_trip() / 2)) {
-    // One that was already on its way shows nothing.
+  } else if (check_ && !check_->both_ways && arrived >= check_->answerable) {
     recover();
   }
 }
@@ -136,6 +134,7 @@ void Liveness::on_forwarding(Time now, Time shown) {
 void Liveness::doubt(Time now) {
   Check& check = begin(now, false);
   if (check.probes == 0) check.next_probe = std::min(check.next_probe, now);
+  if (check.began == now) check.answerable = now + least_trip() / 2;
 }
 
 void Liveness::check(Time now) {

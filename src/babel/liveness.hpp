@@ -99,6 +99,7 @@ class Liveness {
   struct Check {
     Time began;
     Time doubted;            // earlier, if a stall made the check begin again
+    Time answerable;         // a packet that came sooner was already on its way, and shows nothing
     Time excused;            // when the neighbour's kernel last showed that the link works
     bool both_ways = false;  // hearing the neighbour does not end it
     int probes = 0;

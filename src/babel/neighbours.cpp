@@ -134,7 +134,7 @@ void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, By
   // Its sender may be a thief, so it opens no link and says nothing. It only keeps a member's link alive, and
   // phones' packets flowing, until that member has been handed the new key.
   const bool outgoing = has_only_outgoing_key(from, to, *envelope);
-  if (outgoing && multicast) hand_records(*interface, tlvs);
+  if (outgoing && multicast) hand_records(from, tlvs);
   if (outgoing && !is_linked_member(from, tlvs)) return note_stranger(from, "babel_bad_mac", "different key");
   if (from.address == interface->address())
     return note_stranger(from, "babel_same_address", "has this router's link-local address");
@@ -235,7 +235,7 @@ void Neighbours::overhear(const NextHop& from, const Ipv6& to, const Envelope& e
   if (!body_.parse(envelope.body)) return;
   const std::vector<Tlv>& tlvs = body_.tlvs();
   take_handed(tlvs);
-  hand_records(*find_interface(from.interface), tlvs);
+  hand_records(from, tlvs);
   const auto* switched = babel::find<Switched>(tlvs);
   if (!switched) return;
   for (const MacAlgorithm algorithm : {MacAlgorithm::blake2s128, MacAlgorithm::hmac_sha256}) {
@@ -253,11 +253,16 @@ void Neighbours::take_handed(const std::vector<Tlv>& tlvs) {
   }
 }
 
-void Neighbours::hand_records(Interface& interface, const std::vector<Tlv>& tlvs) {
+// A neighbour whose link is up names itself only every 2 s.
+void Neighbours::hand_records(const NextHop& to, const std::vector<Tlv>& tlvs) {
+  if (!context_.settings.operator_key) return;
   const auto* sender = babel::find<Identity>(tlvs);
-  if (!sender || !context_.settings.operator_key) return;
+  const auto known = std::ranges::find(table_, to, &Neighbour::at);
+  if (!sender && (known == table_.end() || !known->open || !known->tidemesh)) return;
+  const RouterId id = sender ? sender->id : known->link.id();
+  Interface& interface = *find_interface(to.interface);
   Writer chunk;
-  for (const Buffer& record : context_.hand_to(sender->id.hardware())) write(chunk, Handed{record});
+  for (const Buffer& record : context_.hand_to(id.hardware())) write(chunk, Handed{record});
   if (!chunk.empty() && has_room(interface.multicast))
     interface.multicast.add([&](Writer& out) { out.put(chunk.bytes()); });
 }
@@ -368,7 +373,7 @@ void Neighbours::read_link_tlvs(Neighbour& neighbour, Time arrived, const Ipv6& 
     link.on_stock_restart(now);
     publish(neighbour);
   }
-  if (!neighbour.foreign.empty()) hand_records(*neighbour.interface, tlvs);
+  if (!neighbour.foreign.empty()) hand_records(neighbour.at, tlvs);
   // From any other neighbour the order comes as a notice, with its terms.
   if (const auto* switched = babel::find<Switched>(tlvs); switched != nullptr && !neighbour.foreign.empty())
     context_.switch_heard = switched->change;

@@ -114,7 +114,7 @@ class Neighbours {
   bool is_linked_member(const NextHop& from, const std::vector<Tlv>& tlvs) const;
   bool check_freshness(Neighbour& neighbour, const std::vector<Tlv>& tlvs, bool multicast);
   void take_handed(const std::vector<Tlv>& tlvs);
-  void hand_records(Interface& interface, const std::vector<Tlv>& tlvs);
+  void hand_records(const NextHop& to, const std::vector<Tlv>& tlvs);
   void overhear(const NextHop& from, const Ipv6& to, const Envelope& envelope);
   void note_stranger(const NextHop& at, std::string_view counter, std::string_view note);
   void read_link_tlvs(Neighbour& neighbour, Time arrived, const Ipv6& self, const std::vector<Tlv>& tlvs);
