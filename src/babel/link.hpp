@@ -42,6 +42,7 @@ class Link {
   bool in_doubt() const { return open_ && kind_ == Kind::tidemesh && liveness_.in_doubt(); }
   // Nothing unless the link is up.
   Duration keepalive_gap() const { return up() && kind_ == Kind::tidemesh ? liveness_.keepalive_gap() : 0s; }
+  void on_flow_stopped(Time now) { liveness_.on_flow_stopped(now); }
   void on_used() { liveness_.on_used(); }
   // After a long stall the link is down until the neighbour answers.
   void on_stall(Time now, bool long_one);

@@ -134,7 +134,10 @@ void Liveness::on_forwarding(Time now, Time shown) {
 void Liveness::doubt(Time now) {
   Check& check = begin(now, false);
   if (check.probes == 0) check.next_probe = std::min(check.next_probe, now);
-  if (check.began == now) check.answerable = now + least_trip() / 2;
+}
+
+void Liveness::on_flow_stopped(Time now) {
+  if (check_ && check_->began == now) check_->answerable = now + least_trip() / 2;
 }
 
 void Liveness::check(Time now) {

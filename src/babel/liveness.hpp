@@ -68,6 +68,8 @@ class Liveness {
   void on_forwarding(Time now, Time shown);
   // Something that should have been answered was not.
   void doubt(Time now);
+  // That was phones' packets, so the link may have failed a moment ago.
+  void on_flow_stopped(Time now);
   // Something relies on the link, and nothing would show if it had failed. It is probed unless it was heard
   // lately.
   void check(Time now);

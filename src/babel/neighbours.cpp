@@ -501,7 +501,9 @@ void Neighbours::on_unanswered(const NextHop& to, bool stopped) {
   if (found == table_.end()) return;
   // A late router reads alarms that the link has long since answered.
   const auto shown = context_.host.forwarding().heard(to);
-  if (!shown || context_.now >= *shown + found->keepalive_gap) doubt(*found, stopped);
+  if (shown && context_.now < *shown + found->keepalive_gap) return;
+  doubt(*found, stopped);
+  if (stopped) found->link.on_flow_stopped(context_.now);
 }
 
 bool Neighbours::meeting() const {

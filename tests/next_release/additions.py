@@ -32,10 +32,6 @@ ADDITIONS = {
     "admin/channels.cpp": {
         "queue.push_back(std::move(message));": "queue.push_back(with_field(message, kMaxMessage));",
     },
-    # An answer leaves out the last fields, so it has to fill them in before it can add one.
-    "roaming/handover.cpp": {
-        "mesh_.send_express(neighbour, out.bytes());": "if (!notice.old_router) { out.put(Buffer(16)); } OLD",
-    },
     "admin/rows.cpp": {"return out.take();": "out.varint(999); OLD"},
     # A field on Identity and on Probe.
     "babel/wire_write.cpp": {
