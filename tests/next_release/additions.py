@@ -22,7 +22,8 @@ PRELUDE = """#include "core/topic.hpp"
 ADDITIONS = {
     # A field on every message: to a neighbour, to any router, and in a parcel.
     "babel/speaker.cpp": {
-        "send_message(neighbour, message)": "send_message(neighbour, with_field(message, kLeastLongestMessage))",
+        "send_message(neighbour, message)":
+            "send_message(neighbour, with_field(message, kLeastLongestMessage))",
         "multicast(message, urgency)": "multicast(with_field(message, kLeastLongestMessage), urgency)",
         "set_beacon(message)": "set_beacon(with_field(message, kLeastLongestMessage))",
     },

@@ -13,7 +13,7 @@ KEEPALIVE = bytes([0x88, 0xb5])
 
 @pytest.mark.parametrize("offloads", ["off", "on"])
 @pytest.mark.parametrize("family", [socket.AF_INET, socket.AF_INET6], ids=["ipv4", "ipv6"])
-def test_a_one_way_flow_draws_short_keepalives_and_arrives_whole(net: Network, family: int, offloads: str) -> None:
+def test_a_one_way_flow_draws_keepalives_and_arrives_whole(net: Network, family: int, offloads: str) -> None:
     near, far = net.line(2, ipv6=POOL6, link_kbps=1_000_000)
     net.start(near, far)
     sender, receiver = served_phone(net, near), served_phone(net, far)
