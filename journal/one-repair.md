@@ -27,6 +27,16 @@ Entries are in millions from 6 to 8 s, and each route counts once, though like o
 
 Before the faults there were 89,000 wake-ups a second. Reroutes took 120 ms at p99 in the first row and the last, and 110 to 150 between.
 
+Seed 7311 was not tuned to. Its later rows include stamps and the other changes of their commits.
+
+| | Worst second's wake-ups | Breaks of `roam_reached` | Every roam, p99 | Hard handover, p99 | Reroute, p99; slowest |
+|---|---|---|---|---|---|
+| 454b8996 | Not counted | 5,812 | 2.57 s | 5.36 s | 130; 190 ms |
+| ff8b18b3 | 370,000 | 0 | 129 ms | 267 ms | 140; 220 ms |
+| fab6b0c1, with no hurrying of roams off lost routers | 178,000 | 0 | 132 ms | 322 ms | 140 ms |
+
+A version between the first two had a reroute p99 of 180 ms on this seed, and on another.
+
 `bench_detour` cuts a ring. These are its medians and worst cases, in ms:
 
 | Ring | Before | Hails, near and then far | Far at once | And searches follow chains |
