@@ -28,4 +28,4 @@ The first border to come back therefore opened the call again. For 5 s after tha
 ## A denial that was not its exit's
 
 A connection was reset 5 s after its provider failed, just after a roam (seed 2500038). By reading, its first tour left the lost border out, its hint then came from the last router, and the tour's denial was taken for that border's own.
-A denial now counts only while the exit is fit for flows. Otherwise the connection waits its 34 s. That took `connection-outlives-a-roam-as-its-provider-fails` from 9 failures in 81 seeds to none.
+**It is still open** (`connection-is-reset-at-a-roam-as-its-provider-fails`, 9 seeds of 81). To count a denial only while the exit serves took that to none, but a listener was then not told by a border that had lost power, and so it was taken back. The hint must say whether the exit itself denied the flow, or a tour that took it in.

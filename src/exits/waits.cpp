@@ -138,12 +138,10 @@ bool Waits::judge(Hint hint, Duration since_review) {
   if (hint.ends && hint.ends->closed()) return false;
   const Time now = context_.now;
   const auto state = [&] {
-    return std::tuple(hint.waited.has_value(), hint.refused.has_value(), hint.disowned, hint.ended);
+    return std::tuple(hint.waited.has_value(), hint.refused.has_value(), hint.ended);
   };
   const auto before = state();
   if (hint.ends && hint.exit) {
-    // The denial may answer a tour from before the hint came, which left a lost exit out.
-    hint.disowned = hint.disowned && (hint.ended || outlook_.keeps_flows(*hint.exit, hint.flow.v4()));
     // The phone's answer to a prod will show whether its border still has it.
     if (!hint.refused && now - hint.idle < outlook_.forgot_at(*hint.exit)) {
       hint.refused = hint.waited = hint.waited.value_or(0s);
