@@ -183,7 +183,7 @@ async def perform(district: District, options: argparse.Namespace) -> bool:
         gaps.sort()
         print(f"{kind}: {len(gaps)} waits, p50 {gaps[len(gaps) // 2]:.2f}, "
               f"p99 {gaps[len(gaps) * 99 // 100]:.2f}, longest {gaps[-1]:.2f} s")
-    for counter in ["exits.scouts", "exits.lists_republished", "lost_routers_followed"]:
+    for counter in ["exits.scouts", "exits.lists_republished"]:
         traffic.counts[counter] = sum(router.number(counter) for router in district.routers)
     print(dict(traffic.counts))
     return not any(map(str.isupper, traffic.counts))

@@ -37,7 +37,6 @@ class HostRoutes {
   void on_moved(Ipv4 address, Location after);
   void on_retirement_changed(Ipv4 address);
 
-  static bool up_to_date(mesh::NeighbourId /*neighbour*/, Anchor /*anchor*/) { return true; }
   void on_next_hop_changed(Anchor /*anchor*/) {}
   // Ends a graceful restart. Of the phones that the last daemon served, those that the table does not place
   // elsewhere are delivered for long enough to answer a probe.

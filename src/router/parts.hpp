@@ -7,7 +7,7 @@
 #include "mesh/borders.hpp"
 #include "mesh/namesakes.hpp"
 #include "roaming/challenges.hpp"
-#include "roaming/followers.hpp"
+#include "roaming/heirs.hpp"
 #include "roaming/next_radios.hpp"
 #include "roaming/presence.hpp"
 #include "router/router.hpp"
@@ -60,8 +60,8 @@ class Router::Parts final : babel::Speaker::Listener,
 
   exits::Exits exits;
   roaming::HostRoutes routes;
+  roaming::Heirs heirs{context, mesh, speaker};
   roaming::Handover handover;
-  roaming::Followers followers{context, table, flood, mesh};
   roaming::Presence presence;
   roaming::Challenges challenges{
       context, table, eras, mesh, server, leases, std::bind_front(&roaming::Presence::names, &presence)};
@@ -101,26 +101,28 @@ class Router::Parts final : babel::Speaker::Listener,
   }
   void on_neighbour_restarted(NeighbourId neighbour) override { flood.review(neighbour); }
   void on_session_closed(NeighbourId neighbour) override;
-  void write_row(Anchor anchor, Writer& out) override { flood.write_row(anchor, out); }
+  void write_row(Anchor anchor, Writer& out) override {
+    flood.write_row(anchor, out);
+    heirs.write_row(anchor, out);
+  }
   void read_row(NeighbourId neighbour, Anchor anchor, Reader& in) override {
     flood.read_row(neighbour, anchor, in);
+    heirs.read_row(anchor, in);
   }
   void on_row_withdrawn(NeighbourId neighbour, Anchor anchor) override {
     flood.on_row_withdrawn(neighbour, anchor);
     catch_up.on_offers_changed();
   }
-  News news() const override { return flood.news(); }
-  void write_batch(Writer& out, size_t room) override { flood.write_batch(out, room); }
+  News news() const override {
+    News news = flood.news();
+    news.items += heirs.news();
+    return news;
+  }
+  void write_batch(Writer& out, size_t room) override;
   void read_batch(NeighbourId neighbour, Reader& in, Duration age) override {
+    heirs.read_batch(neighbour, in);
     flood.read_batch(neighbour, in, age);
   }
-  bool up_to_date(NeighbourId neighbour, Anchor anchor) const override {
-    return routes.up_to_date(neighbour, anchor);
-  }
-  bool ahead_of_stream(NeighbourId neighbour, Anchor anchor) const override {
-    return flood.streamed(neighbour, {anchor, table::kLocations}) < table.mark({anchor, table::kLocations});
-  }
-  void on_needed(NeighbourId neighbour, Anchor anchor) override { catch_up.compare(neighbour, anchor); }
   void on_next_hop_changed(Anchor anchor) override;
   void on_direct(NeighbourId neighbour, Reader& in) override;
   void on_routed(RouterId from, Reader& in) override;

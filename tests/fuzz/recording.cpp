@@ -123,7 +123,7 @@ void talk_with_borders(Mesh& mesh) {
   for (const uint8_t router : {5, 0}) mesh.hear(router, arrive(4, 14));
   for (const uint8_t router : {0, 5}) mesh.hear(router, arrive(2, 12));
   mesh.run(12s);
-  // A lost router's trail ends at router 0, which follows its phones.
+  // Phones leave a lost router, whose heir is told.
   for (const uint8_t number : {3, 4}) mesh.hear(2, arrive(number, 10 + number));
   for (const uint8_t leaf : {1, 0}) {
     mesh.link(leaf, 2, false);

@@ -316,7 +316,7 @@ def test_errors_about_tunnelled_packets_keep_off_a_routers_own_default_route(net
         address = served_phone(net, far).address
         server.wait_to_ping(address)
         answer = server.attempt(f"ping -n -c1 -W5 -M do -s 1420 {address}").stdout
-        assert f"From {GATEWAY} " in answer and "1400" in answer
+        assert f"From {GATEWAY} " in answer and "1392" in answer
 
 
 @pytest.mark.parametrize("opened", [[], ["192.168.1.0/24", "fd00:2::/64"]], ids=["alone", "in-an-open-prefix"])

@@ -61,7 +61,7 @@ def test_phones_reach_each_other_and_the_internet_and_not_the_lan(net: Network, 
             phone.wait_to_ping(address, timeout=10)
     for address in [phones[1].address, phones[1].address6()]:
         phones[0].run("ip route flush cache")
-        assert "1400" in phones[0].attempt(f"ping -n -c1 -W5 -M do -s 1420 {address}").stdout
+        assert "1392" in phones[0].attempt(f"ping -n -c1 -W5 -M do -s 1420 {address}").stdout
     assert not lan.received(b"refuse")
 
 

@@ -29,7 +29,7 @@ INLINE Stamp turned(Stamp stamp, HostEntry own, bool later) {
     kept |= (came.word & (Wrapping::kTurns | Wrapping::kPastHeir)) + Wrapping::kTurn;
   }
   if (box == own_box()) return {{Stamp::kDropped}};
-  return {{Wrapping::kStamped | kept | box}, came.names_phone() ? stamp.tag : own.version};
+  return {{Wrapping::kStamped | kept | box}, later ? own.version : stamp.tag};
 }
 
 // Gives the Stamp with which a packet for that place in the pool goes on. It keeps no router if the packet is
@@ -42,10 +42,12 @@ VERIFIED_ONCE __u64 restamp(__u32 index, __u32 word, __u32 tag) {
   const bool arrived = !stamp.wrapping.has(Wrapping::kStamped) || stamp.wrapping.router() == own_box();
   const bool earlier = is_later(version, own.version);
   const bool later = !named && is_later(own.version, version);
+  // An heir may be behind, and then its own location is the best way on.
+  const bool is_past_heir = stamp.wrapping.has(Wrapping::kPastHeir);
   if ((own.place & kLocal) != 0) {
     if (arrived || !earlier)
       return __builtin_bit_cast(__u64, Stamp{{word & Wrapping::kForPhone}, named ? stamp.tag : __u16{0}});
-  } else if (own.place != 0 && !earlier && (arrived || later)) {
+  } else if (own.place != 0 && (later || (arrived && (!earlier || is_past_heir)))) {
     stamp = turned(stamp, own, later);
   } else if (arrived && (version != 0 || stamp.wrapping.has(Wrapping::kStamped))) {
     return __builtin_bit_cast(__u64, Stamp{{Stamp::kDropped}});

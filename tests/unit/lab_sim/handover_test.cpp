@@ -28,6 +28,7 @@ struct Exodus {
   bool from_dies = false;
   int phones = 0;
   int ticks_apart = 0;
+  std::string faults;
 };
 
 // The gaps of the phones that leave, in order. Others walk all the while, and keep the flood at its usual
@@ -40,6 +41,7 @@ std::vector<Duration> gaps_of(const Exodus& exodus) {
   const auto home = [&](int walker) { return 2 + walker % (exodus.routers - 2); };
   for (PhoneIndex phone = 2; phone < kFirstWalker; ++phone) lines += phone_at(phone, exodus.from);
   for (int walker = 0; walker < kWalkers; ++walker) lines += phone_at(kFirstWalker + walker, home(walker));
+  lines += exodus.faults;
   if (exodus.from_dies)
     lines += fmt::format("{{\"t\": 0, \"do\": \"kill\", \"routers\": [{}]}}\n", exodus.from);
   const int ticks = kFirstTick + exodus.phones * exodus.ticks_apart;
@@ -80,6 +82,19 @@ TEST(Handover, CrowdFromADeadRouterWaitsOnlyForARoundTripToTheEndOfItsTrail) {
                              .phones = 90,
                              .ticks_apart = 1});
   EXPECT_LT(at_rank(gaps, 80), 80ms);
+}
+
+// A second failure ends the trail at router 1, ten hops short. The way round passes the new routers.
+TEST(Handover, CrowdFromADeadRouterMeetsItsPacketsThoughTheTrailIsBroken) {
+  const auto gaps = gaps_of({.routers = 26,
+                             .links = link_between(25, 0),
+                             .from = 11,
+                             .to = {12, 13},
+                             .from_dies = true,
+                             .phones = 30,
+                             .ticks_apart = 10,
+                             .faults = "{\"t\": 0, \"do\": \"cut\", \"links\": [[1, 2]]}\n"});
+  EXPECT_LT(at_rank(gaps, 27), 50ms);
 }
 
 // The border is the other way from the old router.

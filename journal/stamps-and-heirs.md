@@ -1,0 +1,53 @@
+# Stamps and heirs
+
+## The problem
+
+Anchored routes were free of loops because a router installed a location only after its next hop had. That one rule needed
+vouching, held routes, rechecks, a question to the next hop for each notice that came by another way, and care at each restart.
+It also made every router take every roam. When a phone's old router was dead, its packets followed a trail, which often ended at a second
+failure. They waited there for the flood, or for followers to build their branches. Those roams decided a storm's p99.
+
+## The design
+
+A packet carries its location's router and version, and a lost router's packets and notices go to its heir. [Roaming](../docs/roaming.md#stamps) has the rules.
+
+| Option | Why not |
+|---|---|
+| Stamp only while a location is young, and send the rest bare | It is the cheapest for a packet. But "young" is a guess at what the neighbours know, and a slow merge would make loops. |
+| Carry the router alone, and let only that one turn the packet | It cannot loop either. But no router on the notice's way could turn a packet early, so a far roam would cross the district twice. Packets that name their phone do work so. |
+| All 32 bits of the version | IPv6 would need 16 bytes, and a full packet then has no room for a detour. Sixteen bits do, once old locations count as version 0. |
+| Heirs only among the routers that know the links nearby | A trail may end at any distance from the dead router. |
+| The notice crosses only kernels | Not built. It would spare a long notice each daemon's wait for a core, and lose the early turns. Most roams are of one or two hops. |
+
+An earlier trial looped for 4.5 s among restarts, with heirs and not without. Its last leg followed the route to the location's *run*, and its other legs the route to
+the *box*, under one stamp. Routes to two runs of a box need not agree, which would explain that, though the trial's seeds were not replayed. Here every leg follows the route to the box, and a count of turns backs that up.
+
+## What it cost
+
+- Every packet for a phone has 8 bytes more on the mesh. A phone that ignores its MTU must discover the path's, even to another phone. Two system tests now expect 1,392 and not 1,400.
+- A GRE or SIT tunnel reports its own narrow path, and counts the stamp. At a border that error leaves by the uplink, past the programs, so downloads stalled. A long packet
+  that enters by a tunnel therefore gets its stamp at the far end.
+- `hub_out` ran out of stack. A next hop is now a place in a table and no copy, which did not help. The cause was a tour's loop, whose terms the compiler kept all at once.
+- Linux 6.1 verifies `hub_out` in 114,000 steps, from 105,000.
+
+## Figures
+
+These are `generate storm --phones 6000 --seconds 40` on 1,200 simulated routers, one run each. Both columns have stamps and local roams.
+
+| Seed | Gap's p99 over every roam, ms: with followers; with heirs | Near roams' p99 | Hard handovers' p99 |
+|---|---|---|---|
+| 5701 | 293; 168 | 293; 80 | 1,080; 1,050 |
+| 5702 | 39.5; 28.0 | 30.1; 23.1 | 178; 182 |
+| 5703 | not run; 48.6 | not run; 33.9 | not run; 174 |
+
+Before stamps, seed 5701 had 194 ms and 1,060 ms. With stamps alone it once had 92 and 155, so one seed says little.
+
+## What stands in the way
+
+- In seed 5701, every roam to three routers that hang on one link waits until the same instant, up to 1.3 s later. That looks like their routes and not the handover, and was not traced.
+- One roam in 100 jumps anywhere, and those take up to 214 ms at p99. They use most of the 20 places that a p99 allows.
+
+## Wrong guesses
+
+- An heir dropped a packet whose version it lacked, as any named router does. An heir whose daemon was restarting then lost 420 ms of packets for a neighbour that was alive. It now passes them on by what it has.
+- A notice counted as installed if the table had its version. With two locations of one version, and the winner held back, the old router told the winner that it had lost.
