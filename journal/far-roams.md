@@ -35,6 +35,9 @@ in a list of exits takes 13 bits, and a batch repeats the same two dozen. That w
 
 The hurry for a new phone's late location was deleted first, since a location may now take any path. `new-phone-far-along-lossy-links` has only one, and broke.
 
+A roam from a lost router no longer makes batches urgent, since its heir turns the packets. In 12 s round the cut of a storm of 400 routers, that, with the fix of the 6.6 s hole below, took wake-ups from 603,000 to 403,000,
+and the worst second's from 80,000 to 51,000. Hard handovers went from 86 to 96 ms at p99.
+
 ## Local roams
 
 [The first design](local-roams.md) had a second log, a base and a list of stops, to keep versions from falling. Now a local location is an ordinary record with four bits, which far routers leave out.
@@ -55,6 +58,7 @@ Near routers are a sixth of that district, so a larger one gains more. One roam 
 |---|---|
 | Any roam within 30 s of the last is local. | Phones that roam every 10 s were flooded anyway, 6 s late: 19,965 of 23,296. Control rose from 7.4 to 9.7% of the busiest link. |
 | The comparison of absent routers' logs mends what a dead router left local. | It pulled whole logs at every hop: 2.7 million records in a storm of 500 slow routers, and 87 addresses still differed. Such locations now go by themselves: 43,000, and none. |
+| The handover and the local spread cannot both be lost. | Among daemons that ran a sixth of the time, an audit found a phone without packets for 6.6 s. A roam is now flooded at its third handover. |
 | A route that is taken back from a clone counts as a roam. | An audit found a far table wrong for 3.7 s about a phone that had not moved. |
 
 ## Flash
