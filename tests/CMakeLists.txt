@@ -96,6 +96,7 @@ endif()
 
 if(TIDEMESH_LAB)
   add_subdirectory(scenarios)
+  add_subdirectory(scenarios/by_chance)
   add_subdirectory(known)
   add_subdirectory(broken)
 endif()

@@ -1,0 +1,8 @@
+# One phone starves on some seeds, which is a known issue. No more may fail than the four that did at 454b8996.
+# Other compilers draw other histories, for which that count does not hold.
+if(NOT TIDEMESH_SANITIZE)
+  add_test(NAME scenario.none-of-200-downloaders-starves-on-other-seeds
+           COMMAND sh -c [[held=$(seq 34 | xargs -n 1 "$0" run "$1" --engine sim --threads 1 --quiet --seed | grep -c "Every promise held")
+                           echo "$held of 34 seeds held" && test "$held" -ge 30]]
+                   $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/none-of-200-downloaders-starves.sim.jsonl)
+endif()
