@@ -47,8 +47,7 @@ def test_tcp_repeats_nothing_that_it_sent_while_the_phone_was_off_the_air(
     sender.sysctl("net.ipv4.tcp_early_retrans", 0)
     # And on a busy machine the usual timeout of 200 ms could pass while the phone is being moved.
     way = walker.address if family == socket.AF_INET else f"{walker.address6()} via fe80::1"
-    # The rig's DHCP client ignores the MTU that it is told, and to discover it would cost repeats too.
-    sender.run(f"ip route add {way} dev wlan0 rto_min 5s mtu 1468")
+    sender.run(f"ip route add {way} dev wlan0 rto_min 5s")
     with sender.socket(family) as listener:
         listener.bind((address, 0))
         listener.listen()
@@ -57,6 +56,17 @@ def test_tcp_repeats_nothing_that_it_sent_while_the_phone_was_off_the_air(
         sending, _ = listener.accept()
     with sending, receiving, receiving.makefile("rb") as stream:
         sending.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+
+        def repeats() -> int:
+            info = sending.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_TOTAL_RETRANS + 4)
+            return int(struct.unpack_from("I", info, TCP_INFO_TOTAL_RETRANS)[0])
+
+        # The sender first learns the path's MTU, so that the longest segments are the ones replayed.
+        sending.sendall(bytes(1200 * SEGMENTS))
+        stream.read(1200 * SEGMENTS)
+        receiving.sendall(b"!")
+        sending.recv(1)
+        before_roams = repeats()
         waits = []
         for number, place in enumerate([2, 1, 2]):
             data = bytes([number]) * 1200 * SEGMENTS
@@ -70,8 +80,7 @@ def test_tcp_repeats_nothing_that_it_sent_while_the_phone_was_off_the_air(
             # Nothing is left unacknowledged for the next roam.
             receiving.sendall(b"!")
             sending.recv(1)
-        info = sending.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_TOTAL_RETRANS + 4)
-    assert struct.unpack_from("I", info, TCP_INFO_TOTAL_RETRANS) == (0,)
+        assert repeats() == before_roams
     assert min(waits) < 0.2, "the usual timeout would have come first"
     assert routers[1].number("packets_replayed") > 0 and routers[2].number("packets_replayed") > 0
 
