@@ -63,4 +63,5 @@ A hail costs a round trip that the wide search did not. Starting 140 ms sooner p
 - **Both targets are missed:** 150,000 wake-ups in the worst second, and 4 million entries. One retraction of each lost route on each link is 4.1 million by itself. A name takes two bits, and in a profile of the cut no function
   of `src/mesh` took 1% of the simulator's time. Of the cut's 95,000 extra wake-ups, half are urgent batches: the near searches and hails of some 45 routers, and what they bring. Probes add 14,000.
 - **A merge after a short split** now costs more than the cut: 247,000 wake-ups and 17 million entries, when that cut heals after 4 s. Routes come back with their old seqnos, are not feasible, and every router is asked for a new one.
+- **Retractions that nobody hurries have a long tail.** On an idle grid 20 hops deep, nine in ten are done 1.3 s after a cut, and the last took over 3 s on 1 seed of 15. Stale offers are therefore ignored for 2 s, where the tables above had 1 s.
 - **A ring of 70 that loses 30%** takes over 1.8 s on 3 seeds of 40, and up to 3.1 s.

@@ -62,7 +62,7 @@ TEST(Hails, ACutTakesEachLostRouteAwayOnceAndMovesHardlyAny) {
     net.run(20s);
     const uint64_t before = next_hop_changes(net);
     for (size_t i = 76; i < 80; ++i) net.cut(i, i + 4);
-    net.run(3s);
+    net.run(6s);
     constexpr uint64_t kLost = 160 * 80;
     for (size_t i = 0; i < net.size(); ++i) ASSERT_EQ(net.peek(i).mesh.reachable(), 80) << seed;
     EXPECT_EQ(net.counted("mesh.retractions"), kLost) << seed;

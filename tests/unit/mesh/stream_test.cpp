@@ -420,7 +420,8 @@ TEST(Session, AsksAgainForARouterWhoseFetchWasLost) {
   net.mend(0, 3);
   net.run(4s);
   Writer id;
-  const Bytes name = id.u64(net.context(3).id.value).bytes();
+  // As a fetch lists it. Lists of links name it too.
+  const Bytes name = id.u8(1).u64(net.context(3).id.value).bytes();
   int fetches = 0;
   net.tap = [&](const Packet& packet) {
     const auto found = std::search(packet.bytes.begin(), packet.bytes.end(), name.begin(), name.end());
