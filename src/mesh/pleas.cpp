@@ -46,9 +46,9 @@ void Routes::on_hail(NeighbourId neighbour, Anchor anchor, const Entry& hail) {
 }
 
 void Routes::on_answer(NeighbourId neighbour, Anchor anchor, const Entry& answer) {
-  // An answer by the very link that is to be avoided shows no way round.
-  if (offers_.at(neighbour).shunned(anchor) || (searches_.contains(anchor) && next_hop(anchor) == neighbour))
-    return;
+  // An answer by the very link that is to be avoided shows no way round. A router that is stopping may be the
+  // only one.
+  if (offers_.at(neighbour).suspect || (searches_.contains(anchor) && next_hop(anchor) == neighbour)) return;
   if (hails_.on_answer(neighbour, anchor, answer) && !searches_.empty()) on_lead(anchor);
   if (!given_up_.contains(anchor)) return;
   given_up_.erase(anchor);

@@ -169,10 +169,17 @@ TEST(Routes, FallQuietSoonEvenWhenAllTagsClash) {
   net.cut(20, 22);
   net.run(1500ms);
   EXPECT_TRUE(net.connected());
-  const uint64_t wishes = net.counted("mesh.wishes");
-  ASSERT_GT(wishes, 0);
+  const auto steps = [&] {
+    uint64_t all = 0;
+    for (const char* name : {"mesh.searches", "mesh.wider_searches", "mesh.wishes", "mesh.hails",
+                             "mesh.pleas", "mesh.seqno_requests", "mesh.retractions", "mesh.disclosures"})
+      all += net.counted(name);
+    return all;
+  };
+  ASSERT_GT(net.counted("mesh.wishes"), 0);
+  const uint64_t before = steps();
   net.run(1s);
-  EXPECT_EQ(net.counted("mesh.wishes"), wishes);
+  EXPECT_EQ(steps(), before);
 }
 
 TEST(Routes, ReturnToTheShortestPathAfterARepair) {
