@@ -49,7 +49,7 @@ and the worst second's from 80,000 to 51,000. Hard handovers went from 86 to 96 
 | Control on the mean link, kB a second | 14.5 | 9.8 |
 | Gap, p99, ms | 19.1 | 19.2 |
 
-Near routers are a sixth of that district, so a larger one gains more. One roam in about ten floods, which is one in 50 s: **still three times a walker's rate.**
+That was before quick returns and unanswered roams were flooded. Near routers are a sixth of that district, so a larger one gains more. One roam in about ten floods, which is one in 50 s: **still three times a walker's rate.**
 
 **The hold is 6 s, and a phone that roams less often gains nothing.** Every table must name the router of a phone that has stood still for 10 s. A longer hold would change that promise and its checks.
 `churn` peaks at one roam in 5 s, so it gains only near its peak: with 300 routers and 6,000 phones, 17,412 of its roams were local.
@@ -59,7 +59,7 @@ Near routers are a sixth of that district, so a larger one gains more. One roam 
 | Any roam within 30 s of the last is local. | Phones that roam every 10 s were flooded anyway, 6 s late: 19,965 of 23,296. Control rose from 7.4 to 9.7% of the busiest link. |
 | The comparison of absent routers' logs mends what a dead router left local. | It pulled whole logs at every hop: 2.7 million records in a storm of 500 slow routers, and 87 addresses still differed. Such locations now go by themselves: 43,000, and none. |
 | The handover and the local spread cannot both be lost. | Among daemons that ran a sixth of the time, an audit found a phone without packets for 6.6 s. A roam is now flooded at its third handover. |
-| A route that is taken back from a clone counts as a roam. | An audit found a far table wrong for 3.7 s about a phone that had not moved. |
+| A route that is taken back from a clone counts as a roam. | An audit found a far table wrong for 3.7 s about a phone that had not moved. To ask for a new sighting did not help, so every quick return is flooded. |
 
 ## Flash
 

@@ -23,6 +23,8 @@ constexpr Duration kLongWait = 2s;
 constexpr Duration kListError = 1s;
 // Routers keep a location that has no lease for at least four times as long.
 constexpr Duration kRepeatUnclaimed = 30s;
+// Longer than any stay that lets the next roam be local.
+constexpr Duration kRetaking = 8s;
 // A renewal repeats a location that is older than this, for routers that freed it when the lease seemed over.
 constexpr Duration kRepeatOnRenewal = 2s;
 
@@ -499,8 +501,10 @@ void Presence::announce(Station& station, Ipv4 address) {
     station.unleased_since = kNever;
     if (station.use.ipv6_only() && station.on_credit(address)) probes_.once(station, address);
   }
+  // A return looks like the retaking of a route from a clone, which far routers must hear of.
+  const bool arrived = station.came != kNever && station.where.displaced < context_.now - kRetaking;
   const Move move = table_.publish_location(address, best.version, context_.now - seen, tag,
-                                            helpers_.exits.publish(address), station.came != kNever);
+                                            helpers_.exits.publish(address), arrived);
   // The old router knows a winner that has not come here yet.
   if (!winner_unheard) station.came_from = before.known() ? before.anchor : kSelf;
   const Time came = std::exchange(station.came, kNever);

@@ -25,5 +25,14 @@ TEST_F(QuickRoam, IsFloodedIfTheOldRouterDoesNotAnswer) {
   EXPECT_TRUE(run_until(1500ms, [&] { return far_end_names(guest, 3); }));
 }
 
+TEST_F(QuickRoam, IsFloodedIfItsRouterHasJustLostTheRoute) {
+  Phone& guest = join(1, address(100), 0);
+  run(20s);
+  roam(guest, 1);
+  run(2s);
+  roam(guest, 0);
+  EXPECT_TRUE(run_until(2s, [&] { return far_end_names(guest, 0) && lease(0, guest).location->here; }));
+}
+
 }  // namespace
 }  // namespace tidemesh::roaming::test
