@@ -4,11 +4,13 @@
 
 The simulator now [counts](../docs/lab.md#counting-work) what daemons do, and `unit.lab_sim.Budget` holds one storm of 64 routers and 640 phones to those counts.
 
-| At 11005391, the mean of four seeds | Wake-ups | Frames sent | Allocations |
+| The mean of four seeds, at 11005391 and at c9ae3446 | Wake-ups | Frames sent | Allocations |
 |---|---|---|---|
-| An idle router's second | 29 | 21 | 223 |
-| A roam, at 240 a second | 38 | 25 | 378 |
-| The cut, and a router's death | 9,700 | 7,300 | 94,000 |
+| An idle router's second | 29, 15 | 21, 12 | 223, 43 |
+| A roam, at 240 a second | 38, 26 | 25, 16 | 378, 117 |
+| The cut, and a router's death | 9,700, 7,000 | 7,300, 5,100 | 94,000, 33,000 |
+
+The limits follow the second. The spread and the compilers were compared only before it.
 
 - Each figure is all the work of its seconds. Subtracting the idle work would leave small differences of noisy numbers.
 - The means of three seeds were within 2% of their middle for a roam, 6% for the cut, and 9% for an idle second. So the slack is about 15%, and 20% when idle.

@@ -39,11 +39,11 @@ struct Limit {
 };
 
 constexpr std::array kBudget{
-    Limit{kIdle, Effort::wake_ups, 35},         Limit{kIdle, Effort::frames_sent, 26},
-    Limit{kIdle, Effort::allocations, 270},     Limit{kRoaming, Effort::wake_ups, 43.5},
-    Limit{kRoaming, Effort::frames_sent, 28.5}, Limit{kRoaming, Effort::allocations, 435},
-    Limit{kCut, Effort::wake_ups, 11'500},      Limit{kCut, Effort::frames_sent, 8'800},
-    Limit{kCut, Effort::allocations, 111'000},
+    Limit{kIdle, Effort::wake_ups, 18.5},     Limit{kIdle, Effort::frames_sent, 14.5},
+    Limit{kIdle, Effort::allocations, 52},    Limit{kRoaming, Effort::wake_ups, 30},
+    Limit{kRoaming, Effort::frames_sent, 18}, Limit{kRoaming, Effort::allocations, 135},
+    Limit{kCut, Effort::wake_ups, 8'000},     Limit{kCut, Effort::frames_sent, 5'850},
+    Limit{kCut, Effort::allocations, 38'500},
 };
 
 // A strip with six neighbours to a router. Phones walk, and then it is cut in two as a router dies under its
