@@ -42,7 +42,7 @@ All are simulated, one run each. The keepalives themselves are not among the dae
 | p99 gap, ms | 1,340; 586 | 1,120; 614 | 706; 692 | 1,400; 735 | 521; 189 |
 | Median reroute, ms | 320; 360 | 280; 180 | 320; 120 | 280; 200 | 300; 140 |
 
-**Costs.** A call that goes both ways raises its alarm up to one packet later. A daemon that is paused or killed is given up after 1.1 s in place of 0.6, while its kernel forwards. A one-way flow draws up to 45 short frames a second.
+**Costs.** The figures above are from before the rule of 25 ms for a flow that goes both ways was put back, without which a call raised its alarm a packet later. A daemon that is paused or killed is given up after 1.1 s in place of 0.6, while its kernel forwards. A one-way flow draws up to 45 short frames a second.
 
 ## The feedback that mattered most was elsewhere
 

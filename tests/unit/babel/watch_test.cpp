@@ -50,7 +50,7 @@ struct Flow {
 TEST(Watch, IsQuietWhileAFlowIsAnsweredAndQuickOnceItIsNot) {
   const Flow flow = Flow{.spacing = 20ms, .end = 10s + 130ms, .cut = 10s, .both_ways = true}.run();
   ASSERT_EQ(flow.alarms.size(), 2);
-  EXPECT_EQ(flow.alarms[0], std::pair(Duration(10s + 40ms), Alarm::stopped));
+  EXPECT_EQ(flow.alarms[0], std::pair(Duration(10s + 20ms), Alarm::stopped));
   EXPECT_EQ(flow.alarms[1].second, Alarm::one_way);
   EXPECT_LE(flow.keepalives, 1);
 }
@@ -73,9 +73,10 @@ TEST(Watch, CostsNothingForStrayPackets) {
 }
 
 TEST(Watch, LeavesALinkWithNoKeepalivesToItsDaemon) {
-  const Flow flow = Flow{.spacing = 10ms, .end = 10s, .gap = 0s}.run();
+  const Flow flow = Flow{.spacing = 1ms, .end = 10s, .gap = 0s}.run();
   EXPECT_EQ(flow.keepalives, 0);
-  EXPECT_NEAR(flow.alarms.size(), 250, 10);
+  EXPECT_NEAR(flow.alarms.size(), 220, 10);
+  EXPECT_EQ((Flow{.spacing = 50ms, .end = 60ms, .gap = 0s}.run().alarms.size()), 1);
 }
 
 TEST(Watch, TellsWhenItsNeighbourForwardedOnlyOnceItHasAnswered) {
