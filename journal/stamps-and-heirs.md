@@ -28,7 +28,8 @@ the *box*, under one stamp. Routes to two runs of a box need not agree, which wo
 - A GRE or SIT tunnel reports its own narrow path, and counts the stamp. At a border that error leaves by the uplink, past the programs, so downloads stalled. A long packet
   that enters by a tunnel therefore gets its stamp at the far end.
 - `hub_out` ran out of stack. A next hop is now a place in a table and no copy, which did not help. The cause was a tour's loop, whose terms the compiler kept all at once.
-- Linux 6.1 verifies `hub_out` in 114,000 steps, from 105,000.
+- Linux 6.1 verifies `hub_out` in 113,000 steps, from 105,000.
+- In two pairs of runs of `bench/packet_cost.py` on a busy machine, a router that stamps a packet took about 0.3 µs more, of 2. A border's 6 to 8 µs changed by less than the noise, so its packet is no cheaper.
 
 ## Figures
 
@@ -39,6 +40,8 @@ These are `generate storm --phones 6000 --seconds 40` on 1,200 simulated routers
 | 5701 | 293; 168 | 293; 80 | 1,080; 1,050 |
 | 5702 | 39.5; 28.0 | 30.1; 23.1 | 178; 182 |
 | 5703 | not run; 48.6 | not run; 33.9 | not run; 174 |
+
+Where a second failure has broken the trail ten hops short, in `handover_test.cpp`, heirs alone take the median gap from 230 ms to 4.
 
 Before stamps, seed 5701 had 194 ms and 1,060 ms. With stamps alone it once had 92 and 155, so one seed says little.
 

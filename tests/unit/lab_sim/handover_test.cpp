@@ -28,7 +28,7 @@ struct Exodus {
   bool from_dies = false;
   int phones = 0;
   int ticks_apart = 0;
-  std::string faults;
+  bool trail_breaks = false;  // after router 1, as the last one gets a link to router 0
 };
 
 // The gaps of the phones that leave, in order. Others walk all the while, and keep the flood at its usual
@@ -41,12 +41,17 @@ std::vector<Duration> gaps_of(const Exodus& exodus) {
   const auto home = [&](int walker) { return 2 + walker % (exodus.routers - 2); };
   for (PhoneIndex phone = 2; phone < kFirstWalker; ++phone) lines += phone_at(phone, exodus.from);
   for (int walker = 0; walker < kWalkers; ++walker) lines += phone_at(kFirstWalker + walker, home(walker));
-  lines += exodus.faults;
   if (exodus.from_dies)
     lines += fmt::format("{{\"t\": 0, \"do\": \"kill\", \"routers\": [{}]}}\n", exodus.from);
   const int ticks = kFirstTick + exodus.phones * exodus.ticks_apart;
   for (int tick = 0; tick < ticks; ++tick) {
     const int walker = tick % kWalkers;
+    if (exodus.trail_breaks && tick == kFirstTick / 3) {
+      lines += fmt::format(
+          "{{\"t\": {0}, \"do\": \"cut\", \"links\": [[1, 2]]}}\n"
+          "{{\"t\": {0}, \"do\": \"mend\", \"links\": [[{1}, 0]]}}\n",
+          tick * kTick, exodus.routers - 1);
+    }
     lines += roam(tick * kTick, kFirstWalker + walker, home(walker) ^ (tick / kWalkers % 2 == 0));
     const auto [leaver, rest] = std::div(tick - kFirstTick, exodus.ticks_apart);
     if (leaver >= 0 && rest == 0)
@@ -87,13 +92,13 @@ TEST(Handover, CrowdFromADeadRouterWaitsOnlyForARoundTripToTheEndOfItsTrail) {
 // A second failure ends the trail at router 1, ten hops short. The way round passes the new routers.
 TEST(Handover, CrowdFromADeadRouterMeetsItsPacketsThoughTheTrailIsBroken) {
   const auto gaps = gaps_of({.routers = 26,
-                             .links = link_between(25, 0),
+                             .links = "{\"link\": [25, 0], \"up\": false}\n",
                              .from = 11,
                              .to = {12, 13},
                              .from_dies = true,
                              .phones = 30,
                              .ticks_apart = 10,
-                             .faults = "{\"t\": 0, \"do\": \"cut\", \"links\": [[1, 2]]}\n"});
+                             .trail_breaks = true});
   EXPECT_LT(at_rank(gaps, 27), 50ms);
 }
 
