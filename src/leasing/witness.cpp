@@ -126,6 +126,8 @@ void Witness::ask(uint32_t number) {
   std::vector<Anchor> nearest = candidates(search.stand_in ? SIZE_MAX : search.tries);
   if (search.stand_in) {
     std::erase(nearest, *search.stand_in);
+    // As for a router that is alone: there is no other to ask.
+    if (nearest.empty()) return finish(number, true);
     // This router's own disk may have recovered, and be the only other.
     if (search.save_again <= context_.now) save_here(number);
   }

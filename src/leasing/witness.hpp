@@ -44,7 +44,7 @@ class Witness {
   // While that calls `done`: it is another's that has the record.
   bool has_stand_in() const { return half_done_ && searches_.at(*half_done_).stand_in; }
   bool saving(Ipv4 address) const;
-  // Calls `done` later: with true when a second disk has synced the record, or when there is no other router.
+  // Calls `done` later: with true when a second disk has synced the record, or when no router is left to ask.
   // If too many searches are open, the oldest fails now.
   void find(const Claim& record, Done done);
 
