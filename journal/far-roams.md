@@ -49,7 +49,7 @@ and the worst second's from 80,000 to 51,000. Hard handovers went from 86 to 96 
 | Control on the mean link, kB a second | 14.5 | 9.8 |
 | Gap, p99, ms | 19.1 | 19.2 |
 
-That was before quick returns and unanswered roams were flooded. Near routers are a sixth of that district, so a larger one gains more. One roam in about ten floods, which is one in 50 s: **still three times a walker's rate.**
+That was before quick returns and unanswered roams were flooded, which took the 560 to 750. Near routers are a sixth of that district, so a larger one gains more. About one roam in four floods, which is one in 20 s: **still six times a walker's rate or more.**
 
 **The hold is 6 s, and a phone that roams less often gains nothing.** Every table must name the router of a phone that has stood still for 10 s. A longer hold would change that promise and its checks.
 `churn` peaks at one roam in 5 s, so it gains only near its peak: with 300 routers and 6,000 phones, 17,412 of its roams were local.
