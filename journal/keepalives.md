@@ -48,6 +48,11 @@ All are simulated, one run each. The keepalives themselves are not among the dae
 
 With `--slow 160`, the busiest router's turns grew to 2 s with or without keepalives. It replayed 69 frames a second while it kept up, and 281 once it did not, which was nine tenths of its time: a late router has missed more for each roam.
 
+## A mistake
+
+To save a copy, short messages at first pointed into the packet. But a replay reads its own socket from within a handover, into the same buffer, so the packet's later messages were parsed from phones' bytes, after their MAC had been checked.
+An audit of starved daemons saw the table's clock jump by 450 s, most likely from this. The simulator shares no buffer, and could not show it. Messages are copied again.
+
 ## Links of 48 kbit/s (open)
 
 In `overloaded-renewals-thin`, 290 of 300 phones lost their leases. With `link_kbps = 100` none did, so it is enough to find the real rate within a factor of two.

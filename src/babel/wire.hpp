@@ -157,7 +157,7 @@ class Body {
 
  private:
   std::vector<Tlv> tlvs_;
-  Buffer joined_;  // messages of several parts
+  Buffer joined_;  // all messages, since acting on one may make the shell read over the packet
 };
 
 template <class T>

@@ -130,8 +130,8 @@ class Parser {
     }
   }
 
-  void keep(Tlv tlv, Reader& in) {
-    if (understood(in)) tlvs_.push_back(std::move(tlv));
+  void keep(const Tlv& tlv, Reader& in) {
+    if (understood(in)) tlvs_.push_back(tlv);
   }
 
   // No router has all zeros or all ones (§4.1.3).
@@ -222,12 +222,9 @@ class Parser {
   }
 
   void read_message(Bytes part, bool last) {
-    if (!last || message_start_ < joined_.size()) {
-      joined_.insert(joined_.end(), part.begin(), part.end());
-      part = Bytes(joined_).subspan(message_start_);
-    }
+    joined_.insert(joined_.end(), part.begin(), part.end());
     if (!last) return;
-    tlvs_.emplace_back(Message{part});
+    tlvs_.emplace_back(Message{Bytes(joined_).subspan(message_start_)});
     message_start_ = joined_.size();
   }
 

@@ -34,6 +34,7 @@ class Courier {
     RouterId from;
   };
 
+  // NOLINTNEXTLINE(bugprone-exception-escape): a small vector allocates nothing when it moves
   struct Held {
     Ends ends;
     uint8_t hops = 0;

@@ -97,6 +97,22 @@ TEST(Wire, RefusesMalformedBodies) {
   }
 }
 
+TEST(Wire, MessagesOutliveTheirPacket) {
+  const std::vector<Buffer> sent{Buffer(3, 1), Buffer(600, 2), Buffer(255, 3)};
+  Writer out;
+  for (const Buffer& message : sent) write_message(out, message);
+  Buffer packet = out.take();
+  Body body;
+  ASSERT_TRUE(body.parse(packet));
+  std::ranges::fill(packet, 0);
+  std::vector<Buffer> read;
+  for (const Tlv& tlv : body.tlvs()) {
+    const Bytes message = std::get<Message>(tlv).bytes;
+    read.emplace_back(message.begin(), message.end());
+  }
+  EXPECT_EQ(read, sent);
+}
+
 TEST(Wire, MutatedBodiesGiveOnlyValidPrefixes) {
   const Buffer valid = hex(std::string(kOrigin7) +
                            "080d 01 80 18 00 0190 0001 0001 0a0102 080b 01 00 18 02 0190 0001 0003 09 "
