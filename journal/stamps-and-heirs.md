@@ -41,6 +41,8 @@ These are `generate storm --phones 6000 --seconds 40` on 1,200 simulated routers
 | 5702 | 39.5; 28.0 | 30.1; 23.1 | 178; 182 |
 | 5703 | not run; 48.6 | not run; 33.9 | not run; 174 |
 
+On two fresh seeds, with all later changes, the p99 over every roam was 42.8 and 26.8 ms, and that of hard handovers 169 and 120.
+
 Where a second failure has broken the trail ten hops short, in `handover_test.cpp`, heirs alone take the median gap from 230 ms to 4.
 
 Before stamps, seed 5701 had 194 ms and 1,060 ms. With stamps alone it once had 92 and 155, so one seed says little.
@@ -49,6 +51,8 @@ Before stamps, seed 5701 had 194 ms and 1,060 ms. With stamps alone it once had 
 
 - In seed 5701, every roam to three routers that hang on one link waits until the same instant, up to 1.3 s later. That looks like their routes and not the handover, and was not traced.
 - One roam in 100 jumps anywhere, and those take up to 214 ms at p99. They use most of the 20 places that a p99 allows.
+- Of 3,000 fresh explorer seeds, one broke `no_long_loop`: 577963, with `--most-routers 40 --routes anchored`, in a rolling restart. For 1.2 s each probe crossed two links twice, and the tables had no loop.
+  By the trace, a stopped daemon's kernel sends it to an heir, a router further on has a later version and turns it back, and that kernel sends it to the heir again. The stamp rose, but the check does not read versions.
 
 ## Wrong guesses
 
