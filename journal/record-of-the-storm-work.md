@@ -14,12 +14,14 @@ Both needed `--load 4 --acts crawl crawl crawl`: 680 residents, and daemons that
 only two or three hops. Seeds 939002 and 941002 had about seven such phones, and 454b8996 had none. An unanswered roam is now flooded,
 and 941002 then lost no probe. Why roams of five and six hops counted as local was not found.
 
-**A message seems to have been misread, once** (834be6bc, seed 943002). With no restart or cut, the table's clock jumped from 76 to about 530.
+**Phones' bytes were read as routers' messages** (834be6bc, seed 943002). With no restart or cut, the table's clock jumped from 76 to about 530.
 Routers retired each other's locations, and standing phones lost packets for up to 7 s. Every router also saved 0x42 as the pool's former sizes,
-and so gave the first 62 addresses a /26 mask. No pool can have had a size of 2, and the clock had just read 66. It is not traced, and has no test.
+and so gave the first 62 addresses a /26 mask. No pool can have had a size of 2, which pointed to a misread message.
+A replay had read its socket into the buffer that held the mesh packet, after its MAC was checked. 09c28534 copies the messages first, and has a test.
 
 In two pairs of those runs, more renewals took over 4 s: 14 and 9, against 4 and 3 of about 4,200. New phones waited over 10 s
 46 and 45 times, against 42 and 11. New phones lost their first packets less often.
+In three later runs no new phone waited that long.
 
 ## Old faults
 
