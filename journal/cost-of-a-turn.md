@@ -41,3 +41,8 @@ A chore may now be 150 ms later than before.
 - The core still polls its other parts at each turn. Some read a lower layer's state with no word that it has changed.
 - **Borders are no cheaper.** Half of an idle border's time is the sweep of connection tracking, which walks 262,144 buckets every 2 s, however few flows there are. A longer pause would delay the reset of a forgotten connection.
 - **The busiest router misses 15 MB.** A border with 60,000 leases has 4.2 MB of buckets for its bindings, 2.0 for windows, 2.1 for holdings and 0.5 for clients, before any flow comes.
+
+## Two mistakes
+
+- An update's fetch waited 100 ms after each block that it saved, since a finished job did not count as input for the operator's parts. On a fast link it took 19 s in place of 4. A turn with chores now polls them.
+- All sockets shared one receive buffer, though a replay reads its socket from within another's handler. That lost up to seven mesh packets at a handover. Each depth now has its own.

@@ -11,6 +11,7 @@ namespace {
 
 constexpr int kBatch = 8;
 constexpr int kBatchesAtOnce = 32;
+constexpr size_t kMostNested = 4;
 
 struct Slot {
   sockaddr_in6 from;
@@ -19,15 +20,14 @@ struct Slot {
                                            CMSG_SPACE(sizeof(uint32_t))> control;
 };
 
-// One set serves every socket, since only one is read at a time.
 struct Batch {
   std::array<mmsghdr, kBatch> headers;
   std::array<Slot, kBatch> slots;
-  int filled = kBatch;
+  int unchanged = 0;                                     // by the last read
   std::array<std::array<uint8_t, 9216>, kBatch> frames;  // jumbo, so most of their pages are never touched
 
   int read(const Fd& socket) {
-    for (int i = 0; i < filled; ++i) {
+    for (int i = 0; i < kBatch - unchanged; ++i) {
       Slot& slot = slots[i];
       slot.vector = {frames[i].data(), frames[i].size()};
       msghdr& header = headers[i].msg_hdr;
@@ -38,7 +38,9 @@ struct Batch {
       header.msg_control = slot.control.data();
       header.msg_controllen = slot.control.size();
     }
-    return filled = std::max(0, recvmmsg(socket.get(), headers.data(), kBatch, 0, nullptr));
+    const int count = std::max(0, recvmmsg(socket.get(), headers.data(), kBatch, 0, nullptr));
+    unchanged = kBatch - count;
+    return count;
   }
 };
 
@@ -93,7 +95,11 @@ DatagramSocket::DatagramSocket(int domain, int type, int protocol)
 
 Time DatagramSocket::receive(const std::function<void(const Datagram&)>& handle) {
   using std::chrono::nanoseconds;
-  static Batch batch;
+  // Sockets share these. A handler may read another socket, as a replay does, so each depth has its own.
+  static std::array<Batch, kMostNested> batches;
+  static size_t depth = 0;
+  Batch& batch = batches.at(depth++);
+  const std::unique_ptr<size_t, void (*)(size_t*)> leave(&depth, [](size_t* each) { --*each; });
   for (int round = 0; round < kBatchesAtOnce; ++round) {
     const Time before = now();
     const int count = batch.read(fd_);
