@@ -230,9 +230,18 @@ Stops Lists::stops_for(Ipv4 address, Guest& guest, bool v4) {
       stops.borders.push_back(*best);
   };
   const bool by_best = !unattended.empty() && stops.borders.size() > 1;
+  // With room for only one more call at the best border, they follow its own stop, and the rest come last.
+  std::vector<ExitId> put_off;
+  if (const auto best = std::ranges::find(stops.borders, borders_.best(v4));
+      by_best && best != stops.borders.end() &&
+      stops.borders.size() + unattended.size() + 1 == Stops::kMost) {
+    put_off.assign(best + 1, stops.borders.end());
+    stops.borders.erase(best + 1, stops.borders.end());
+  }
   if (by_best) pass_best(unattended.size());
   for (const ExitId exit : unattended) add_stop(stops, exit);
   if (by_best) pass_best(0);
+  for (const ExitId exit : put_off) add_stop(stops, exit);
   // A tour to one that is still starting is lost, so a flow that no other has waits.
   std::vector<ExitId> starting;
   if (guest.blind_until > context_.now && outlook_.translated(v4) && !outlook_.alone()) {

@@ -79,6 +79,7 @@ if(NOT TIDEMESH_SANITIZE)
                wait-outlasts-a-visit-to-its-exit young-flow-between-two-failing-providers)
     holds_on_other_seeds(${name} 300)
   endforeach()
+  holds_on_other_seeds(call-returns-to-its-exit-beside-a-paused-border 8)
   # Each run takes 2 s.
   holds_on_other_seeds(wrong-hint-at-a-restart-beside-a-paused-border.plain 30)
 endif()
