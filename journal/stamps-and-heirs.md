@@ -53,7 +53,7 @@ Before stamps, seed 5701 had 194 ms and 1,060 ms. With stamps alone it once had 
 - One roam in 100 jumps anywhere, and those take up to 214 ms at p99. They use most of the 20 places that a p99 allows.
 - Of 3,000 fresh explorer seeds, one broke `no_long_loop`: 577963, with `--most-routers 40 --routes anchored`, in a rolling restart. For 1.2 s each probe crossed two links twice, and the tables had no loop.
   By the trace, a stopped daemon's kernel sends it to an heir, a router further on has a later version and turns it back, and that kernel sends it to the heir again. The stamp rose, but the check does not read versions.
-  In a replay two probes that were followed reached the phone's router after 13 hops, and no probe crossed a link twice with one version. `packet-passes-an-heir-twice-in-a-rolling-restart` is a shorter form, which breaks on 5 seeds of 300.
+  In a replay two probes that were followed reached the phone's router after 13 hops, and no probe crossed a link twice with one version. `packet-passes-an-heir-twice-in-a-rolling-restart` is a shorter form, which breaks on 13 seeds of 300.
 
 ## Wrong guesses
 
