@@ -38,3 +38,8 @@ With BBR they stay apart until those connections end. The next daemon would have
 **What is left.** A sender that ignores losses and has no window to lower, as QUIC with BBR, can still fill the provider's queue. So can a phone with a hundred such TCP connections. Neither was run.
 
 **Under load.** On a machine with twice as much work as cores, the test with BBR once gave 1.253 times. On a quiet one, twelve runs gave 1.00 to 1.02. These tests now run alone, with the same limits.
+
+## When the machine is stopped
+
+The test with BBR failed 3 times in 6 within three minutes in which the machine's host took 4 to 11 of its 32 cores. In the next minutes it held 20 times in 20, as did the build of 454b8996.
+That the host was the cause is inferred from this alone. A measurement of shares is now void, whatever it shows, if the host took over 5% of the processors.

@@ -13,6 +13,7 @@ from rig.border import SERVER, SERVER6
 from rig.open_bug import open_bug, the_bug
 from rig.providers import connect
 from rig.transfer import TCP_CONGESTION
+from rig.void import processor_ticks, void_if_stolen_since
 from rig.waiting import repeating
 from test_border_firewall import online_phone, wait_for_fault
 from test_forgotten_connections import lose_power
@@ -40,6 +41,7 @@ class Line:
     @contextlib.contextmanager
     def busy(self, address: str = SERVER, tcp: str = "cubic", upward: bool = False) -> Iterator[None]:
         """The first phone has 32 connections, and the second has one."""
+        self.ticks = processor_ticks()
         with contextlib.ExitStack() as stack:
             senders, receivers = [], {}
             for phone in [0] * 32 + [1]:
@@ -69,6 +71,7 @@ class Line:
     def assert_shared(self, kbps: int = DOWN) -> None:
         rates = self.rates()
         print(rates)
+        void_if_stolen_since(self.ticks)
         assert max(rates) <= 1.25 * min(rates) and sum(rates) >= 0.8 * kbps, rates
 
 

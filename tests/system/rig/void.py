@@ -9,10 +9,22 @@ import pytest
 
 PREFIX = "void: "  # by which tests/run.py tells a void run from a skipped test
 STATUS = 3
+MOST_STOLEN = 0.05
 
 
 def void(reason: str) -> NoReturn:
     pytest.skip(PREFIX + reason)
+
+
+def processor_ticks() -> list[int]:
+    return [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
+
+
+def void_if_stolen_since(before: list[int]) -> None:
+    """A virtual machine's host can stop its kernel, and with it the queues whose rates a test measures."""
+    ticks = [now - then for now, then in zip(processor_ticks(), before)]
+    if (share := ticks[-1] / sum(ticks)) > MOST_STOLEN:
+        void(f"the host took {share:.0%} of the processors' time, and the limit is {MOST_STOLEN:.0%}")
 
 
 def faults(report: Any) -> int:
