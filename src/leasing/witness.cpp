@@ -127,7 +127,9 @@ void Witness::ask(uint32_t number) {
   if (search.stand_in) {
     std::erase(nearest, *search.stand_in);
     // As for a router that is alone: there is no other to ask.
-    if (nearest.empty()) return finish(number, true);
+    const auto is_stand_in = [&](const auto& each) { return mesh_.find(each.second) == search.stand_in; };
+    if (nearest.empty() && waited >= kLinkWait && std::ranges::all_of(neighbours_, is_stand_in))
+      return finish(number, true);
     // This router's own disk may have recovered, and be the only other.
     if (search.save_again <= context_.now) save_here(number);
   }

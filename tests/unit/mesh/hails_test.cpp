@@ -62,9 +62,10 @@ TEST(Hails, ACutTakesEachLostRouteAwayOnceAndMovesHardlyAny) {
     net.run(20s);
     const uint64_t before = next_hop_changes(net);
     for (size_t i = 76; i < 80; ++i) net.cut(i, i + 4);
-    net.run(6s);
+    net.run(3s);
+    for (size_t i = 0; i < net.size(); ++i) EXPECT_EQ(net.peek(i).mesh.reachable(), 80) << seed;
+    net.run(3s);
     constexpr uint64_t kLost = 160 * 80;
-    for (size_t i = 0; i < net.size(); ++i) ASSERT_EQ(net.peek(i).mesh.reachable(), 80) << seed;
     EXPECT_EQ(net.counted("mesh.retractions"), kLost) << seed;
     EXPECT_LT(next_hop_changes(net) - before, kLost * 11 / 10) << seed;
     EXPECT_EQ(net.counted("mesh.pleas"), 0) << seed;
