@@ -75,3 +75,5 @@ What is left was not traced. One frame of 800 bytes fills that link's queue of 1
 | Suspecting a trunk from silence alone | A flow that resumes after a pause is unanswered for a round trip too, and the kernel would have to date pauses. A trunk's second probe now follows its first by 14 ms in place of 40, so it is suspect about 110 ms after its last frame. |
 | Keeping BLAKE2s's state after the key | It saves about a fifth of 0.3 cores, and libb2 does not offer it. |
 | Echoes and answers in multicasts | A radio queues those apart, and a lost answer is read as a full queue. |
+
+A second: forgetting the neighbour that was due first left the earliest deadline in the past, so the daemon polled without rest until it next visited another. `fuzz_mesh` found it.

@@ -421,6 +421,7 @@ void Neighbours::forget_if(const std::function<bool(const Neighbour&)>& unwanted
     close(*it);
     context_.host.forwarding().forget_neighbour(it->at);
     slots_[it->id] = {};
+    first_due_ = std::ranges::min(slots_, {}, &Slot::due).due;
     stirred_.erase(std::remove(stirred_.begin(), stirred_.end(), it->id), stirred_.end());
     it = table_.erase(it);
   }
