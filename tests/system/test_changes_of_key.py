@@ -226,6 +226,7 @@ def test_a_router_that_got_only_its_own_copy_heeds_no_thief_with_a_members_id(ne
     wait_for("the split", lambda: desk.number("routers") == 2)
     revoke(operator, thief, desk)
     thief.stop()
+    wait_for("the end of the link to the thief's first run", lambda: edge.number("neighbours") == 0)
     thief.run("find state -mindepth 1 -delete")
     thief.write("state/identity", f"02:00:00:{bytes.fromhex(absent.ctl('status')['id'][:6]).hex(':')}\n")
     let_only_hellos_cross(edge, desk)

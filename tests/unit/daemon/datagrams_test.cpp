@@ -16,7 +16,7 @@ void send_to_itself(const DatagramSocket& socket, const Buffer& bytes) {
   for (const uint8_t byte : bytes) ASSERT_EQ(sendto(socket.fd().get(), &byte, 1, 0, name, size), 1);
 }
 
-TEST(DatagramSocket, LosesNothingWhenItsHandlerReadsAnotherSocket) {
+TEST(DatagramSocket, LosesNothingWhenItsHandlerReadsAnotherSocket) try {
   DatagramSocket outer(AF_UNIX, SOCK_DGRAM);
   DatagramSocket inner(AF_UNIX, SOCK_DGRAM);
   send_to_itself(outer, {1, 2, 3});
@@ -27,6 +27,9 @@ TEST(DatagramSocket, LosesNothingWhenItsHandlerReadsAnotherSocket) {
     read.push_back(first.bytes[0]);
   });
   EXPECT_EQ(read, (Buffer{7, 8, 9, 1, 2, 3}));
+} catch (const std::system_error& error) {
+  if (error.code().value() != ENOPROTOOPT) throw;
+  GTEST_SKIP() << "qemu-user has no SO_TIMESTAMPNS";
 }
 
 }  // namespace
