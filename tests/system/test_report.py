@@ -119,7 +119,7 @@ def test_a_power_cut_keeps_yesterday_and_shows_as_a_gap_in_today(net: Network) -
     assert "recorded only a part: r1 (" in a.run(CTL, "report", "today")
 
 
-def test_a_routers_pause_is_timed_and_a_roam_off_a_dead_one_is_unconfirmed(net: Network) -> None:
+def test_a_routers_pause_is_timed_and_a_roam_that_no_heir_can_answer_is_unconfirmed(net: Network) -> None:
     a, b, c = routers = net.line(3)
     set_clocks(DAY_S / 2, *routers)
     net.start(*routers)
@@ -135,11 +135,24 @@ def test_a_routers_pause_is_timed_and_a_roam_off_a_dead_one_is_unconfirmed(net: 
     assert ranked["r2"]["p50_ms"] > 320 and excess == sorted(excess, reverse=True)
     assert re.search(r"worst +r2: 1; .* 1 over 50 ms", a.run(CTL, "report", "today"))
 
+    net.links[0].cut()
     c.kill()
     walk(phone, a)
     assert a.ctl("status")["roam_histogram"][-1] == 1
+    net.links[0].mend()
+    net.settle(a, b)
     assert b.ctl("report", "today")["roams"]["unconfirmed"] == 1
     assert "tidemesh_roams_unconfirmed_total 1\n" in a.ctl("metrics")["text"]
+
+
+def test_a_dead_routers_heir_confirms_a_roam(net: Network) -> None:
+    a, b, c = routers = net.line(3)
+    net.start(*routers)
+    phone = arrive(net, "phone", c, *routers)
+    c.kill()
+    wait_for("the loss", lambda: a.number("routers") == b.number("routers") == 2)
+    walk(phone, a)
+    assert a.ctl("status")["roam_histogram"][-1] == 0
 
 
 def test_a_wrong_clock_and_a_damaged_file_are_not_passed_off_as_totals(net: Network) -> None:
