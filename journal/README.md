@@ -9,9 +9,9 @@ commits that it names. The [manual](../README.md#documentation) describes the pr
 | Roaming | [Ordered host routes, and express handover](host-routes.md); [Hard handovers, and trails](trails.md); [A roam that loses nothing](replay.md); [Sleeping phones](sleeping-phones.md); [Which address a phone uses](which-address.md); [Ask a silent phone, in place of dating it](silent-phones.md); [A location names its phone, and a rival's is held back](locations-name-their-phone.md); [An exit for each flow](flows.md); [A home for each phone, or an exit for each flow](home-or-flow.md); [Keeping short roams local](local-roams.md); [Flows without a sure exit](flows-without-a-sure-exit.md); [The border speaks first](border-speaks-first.md); [802.11k neighbours](neighbour-reports.md); [Resets after two faults](resets-after-two-faults.md); [The slowest roams in a storm](slowest-roams.md); [What a flooded location costs](flood-cost.md); [Returns, rivals and strangers](returns-rivals-and-strangers.md); [Browsing phones filled their sets](browsing-phones.md); [A roam deauthenticates nobody](roams-deauthenticate-nobody.md); [Exits that need no daemon](exits-without-daemons.md); [The second that WPA3 makes a returning phone wait](comeback.md); [Stamps and heirs](stamps-and-heirs.md) |
 | The table | [When to send a batch](batch-timing.md); [Multicast or unicast for batches](multicast-flooding.md); [Finding and moving the difference](catch-up.md); [A first start, with links that come up late](first-start.md); [The table's memory, and the time spent waiting for it](table-memory.md); [Every bound, read against a city](bounds-of-a-city.md); [A city's memory](a-citys-memory.md); [What a far roam costs once packets are stamped](far-roams.md) |
 | Links and routes | [Why Babel is written here](babel-in-the-core.md); [Link cost](link-cost.md); [Failure detection against false alarms](failure-detection.md); [Repairing routes without seqno requests](local-repair.md); [What the slowest reroutes are made of](slowest-reroutes.md); [A default route that cannot loop](default-route.md); [A channel that never recovered](crowded-channel.md); [A ferry on one channel](probes-on-shared-air.md); [When phones fill a link](pacing.md); [Restarting without a gap](graceful-restart.md); [Letting releases mix](mixing-releases.md); [One wrapping, and its MTU](wrapping.md); [The list of borders, in place of an election](list-of-borders.md); [One border with 255 tunnels](many-tunnels.md); [What a crowd gets, what it could get, and where the next uplink goes](crowd-capacity.md); [Showing where the bandwidth runs out](link-load.md); [A network behind only some borders](networks-of-one-border.md); [Sharing a link by phone](sharing-by-phone.md); [Slowing downloads without loss](slowing-without-loss.md); [Choosing borders by load](borders-by-load.md); [Detours, and one entry for many routes](detours.md); [Late daemons in a storm](late-daemons-in-a-storm.md); [What fills the busiest link in a storm](control-in-a-storm.md); [One search and one retraction for each failure](one-repair.md); [Kernels answer for their daemons](keepalives.md) |
-| On Linux | [Netlink against BPF](forwarding-back-ends.md); [The kernel's routing lock](the-routing-lock.md); [The event loop: wake-ups are the cost](event-loop.md); [The daemon's fixed memory](daemon-size.md); [What Linux's Wi-Fi stack showed](real-radios.md); [Rate limits on the public side](access-guards.md); [Keeping phones off a router's own networks](confining-phones.md); [Running a district from one desk](operator.md); [Switches that are off by default](switches.md); [Forwarding in BPF, from end to end](forwarding-in-bpf.md); [The border owns its firewall](border-firewall.md); [Checking an uplink by a phone's path](checks-by-a-phones-path.md); [How a lamppost reaches the internet itself](outbound-addresses.md); [Keeping the stations of one radio apart](station-isolation.md); [Access interfaces as routers' own tools make them](access-bridges.md); [Switch to copies, keep keys out of it, and restore by command](hold-stage-restore.md); [`history` lists what was heard](history-lists-what-was-heard.md); [A firewall that outlasts `flush ruleset`](firewall-and-flush.md); [One kind of record for bans, orders and admissions](records.md); [Confining a phone until it accepts the terms](portal.md); [One command updates the district](updates.md); [Shutting out a stolen lamppost](stolen-lamppost.md); [Packages for OpenWrt](openwrt-packages.md); [A PPP link's old translations](bugs/ppp-keeps-old-translations.md); [A slow start looked like a lost lease](bugs/slow-start-looked-like-a-lost-lease.md); [Updates and revocation, tried by someone who did not write them](deployment-trial.md); [A quiet router sleeps from Hello to Hello](quiet-router.md); [The busiest router's memory](busiest-routers-memory.md); [What a small router pays before any phone comes](empty-buckets.md); [The control socket's requests](control-requests.md); [A district set up from the manual alone](trial-of-the-manual.md); [Phones are kept apart, and their resolver must be named](defaults-for-phones.md); [An old key opens no link, and says nothing](old-key-says-nothing.md); [Settings for phones travel apart from the program](settings-apart-from-the-program.md); [Undoing a thief's admissions, and dating orders through blackouts](undoing-a-thief.md); [The way from 0.5.1](way-from-0.5.1.md); [Measuring roams outside the lab](daily-report.md); [Finding what is wrong at a lamppost](last-hop.md); [Sharing an uplink by phone](sharing-an-uplink.md); [The cost of a turn](cost-of-a-turn.md); [Lateness in the timers](lateness-in-the-timers.md); [Commands on a full table](long-lists.md); [Changing one setting](single-settings.md); [Answering an abuse report](port-blocks.md) |
-| The lab and the tests | [The simulator: exact at any thread count](simulator.md); [Running 1,200 daemons on one machine](procs-engine.md); [One run on several machines](several-machines.md); [A lab with full links, shared air and slow processors](loaded-lab.md); [How the lab decides that a promise held](promise-checks.md); [Checks that do not follow the router](strict-checks.md); [Cases and tests that were replaced](replaced-cases.md); [The explorer: stories, not single faults](explorer.md); [An independent check of the promises](independent-check.md); [The code against its specifications, and the lab against its own](specifications.md); [Fuzzing through a whole router](fuzzing.md); [Real networks in tests that leave nothing behind](test-rig.md); [A report that stays quick at 1,200 routers](html-report.md); [NAT in the lab](nat-in-the-lab.md); [Tests that are quick, and do not fail by chance](quick-and-steady-tests.md); [A record of real daemons after the redesign of leases and roaming](record-of-0.5.md); [Breaking the packet's path](breaking-the-packets-path.md); [Breaking the operator's tools](breaking-the-operators-tools.md); [The first full-size run with NAT](exits-at-full-size.md); [Connections that hung, with several borders](bugs/connections-that-hung.md); [A far border, and a border's old run](bugs/far-border-and-old-run.md); [A budget for the lab's probes](probe-budget.md); [Cities in the lab](cities.md); [System tests that failed by chance](bugs/system-tests-that-failed-by-chance.md); [Keeping the lab punctual on a full machine](punctual-lab.md); [A city of real daemons on many machines](city-on-many-machines.md); [The last check of 0.5](last-check-of-0.5.md); [The simulator runs the real BPF programs](forwarding-written-once.md); [A record of real daemons with the new exits](record-of-0.6.md); [A cheaper lab, and where its time goes](cheaper-lab.md); [A budget that is counted](counted-budget.md); [A record of real daemons during the work on storms](record-of-the-storm-work.md) |
-| Past figures | [The baseline](baseline.md); [Tuning babeld and BIRD](peers.md); [The figures of 0.2.0](figures-0.2.0.md); [What the new rules and the BPF path cost at full size](figures-after-the-bugs.md); [Beside babeld, BIRD and the baseline, before 0.5](peers-before-0.5.md); [Measuring batman-adv](batman-adv.md); [The figures of 0.3.0 and 0.4.0](figures-0.3.0-and-0.4.0.md); [The figures of 0.5.0](figures-0.5.0.md); [Where the time goes](where-the-time-goes.md) |
+| On Linux | [Netlink against BPF](forwarding-back-ends.md); [The kernel's routing lock](the-routing-lock.md); [The event loop: wake-ups are the cost](event-loop.md); [The daemon's fixed memory](daemon-size.md); [What Linux's Wi-Fi stack showed](real-radios.md); [Rate limits on the public side](access-guards.md); [Keeping phones off a router's own networks](confining-phones.md); [Running a district from one desk](operator.md); [Switches that are off by default](switches.md); [Forwarding in BPF, from end to end](forwarding-in-bpf.md); [The border owns its firewall](border-firewall.md); [Checking an uplink by a phone's path](checks-by-a-phones-path.md); [How a lamppost reaches the internet itself](outbound-addresses.md); [Keeping the stations of one radio apart](station-isolation.md); [Access interfaces as routers' own tools make them](access-bridges.md); [Switch to copies, keep keys out of it, and restore by command](hold-stage-restore.md); [`history` lists what was heard](history-lists-what-was-heard.md); [A firewall that outlasts `flush ruleset`](firewall-and-flush.md); [One kind of record for bans, orders and admissions](records.md); [Confining a phone until it accepts the terms](portal.md); [One command updates the district](updates.md); [Shutting out a stolen lamppost](stolen-lamppost.md); [Packages for OpenWrt](openwrt-packages.md); [A PPP link's old translations](bugs/ppp-keeps-old-translations.md); [A slow start looked like a lost lease](bugs/slow-start-looked-like-a-lost-lease.md); [Updates and revocation, tried by someone who did not write them](deployment-trial.md); [A quiet router sleeps from Hello to Hello](quiet-router.md); [The busiest router's memory](busiest-routers-memory.md); [What a small router pays before any phone comes](empty-buckets.md); [The control socket's requests](control-requests.md); [A district set up from the manual alone](trial-of-the-manual.md); [Phones are kept apart, and their resolver must be named](defaults-for-phones.md); [An old key opens no link, and says nothing](old-key-says-nothing.md); [Settings for phones travel apart from the program](settings-apart-from-the-program.md); [Undoing a thief's admissions, and dating orders through blackouts](undoing-a-thief.md); [The way from 0.5.1](way-from-0.5.1.md); [Measuring roams outside the lab](daily-report.md); [Finding what is wrong at a lamppost](last-hop.md); [Sharing an uplink by phone](sharing-an-uplink.md); [The cost of a turn](cost-of-a-turn.md); [What wakes a router in the ferry](wake-ups-in-the-ferry.md); [Lateness in the timers](lateness-in-the-timers.md); [Commands on a full table](long-lists.md); [Changing one setting](single-settings.md); [Answering an abuse report](port-blocks.md) |
+| The lab and the tests | [The simulator: exact at any thread count](simulator.md); [Running 1,200 daemons on one machine](procs-engine.md); [One run on several machines](several-machines.md); [A lab with full links, shared air and slow processors](loaded-lab.md); [How the lab decides that a promise held](promise-checks.md); [Checks that do not follow the router](strict-checks.md); [Cases and tests that were replaced](replaced-cases.md); [The explorer: stories, not single faults](explorer.md); [An independent check of the promises](independent-check.md); [The code against its specifications, and the lab against its own](specifications.md); [Fuzzing through a whole router](fuzzing.md); [Real networks in tests that leave nothing behind](test-rig.md); [A report that stays quick at 1,200 routers](html-report.md); [NAT in the lab](nat-in-the-lab.md); [Tests that are quick, and do not fail by chance](quick-and-steady-tests.md); [A record of real daemons after the redesign of leases and roaming](record-of-0.5.md); [Breaking the packet's path](breaking-the-packets-path.md); [Breaking the operator's tools](breaking-the-operators-tools.md); [The first full-size run with NAT](exits-at-full-size.md); [Connections that hung, with several borders](bugs/connections-that-hung.md); [A far border, and a border's old run](bugs/far-border-and-old-run.md); [A budget for the lab's probes](probe-budget.md); [Cities in the lab](cities.md); [System tests that failed by chance](bugs/system-tests-that-failed-by-chance.md); [Keeping the lab punctual on a full machine](punctual-lab.md); [A city of real daemons on many machines](city-on-many-machines.md); [The last check of 0.5](last-check-of-0.5.md); [The simulator runs the real BPF programs](forwarding-written-once.md); [A record of real daemons with the new exits](record-of-0.6.md); [A cheaper lab, and where its time goes](cheaper-lab.md); [A budget that is counted](counted-budget.md); [A record of real daemons during the work on storms](record-of-the-storm-work.md); [The last check of 0.6](last-check-of-0.6.md) |
+| Past figures | [The baseline](baseline.md); [Tuning babeld and BIRD](peers.md); [The figures of 0.2.0](figures-0.2.0.md); [What the new rules and the BPF path cost at full size](figures-after-the-bugs.md); [Beside babeld, BIRD and the baseline, before 0.5](peers-before-0.5.md); [Measuring batman-adv](batman-adv.md); [The figures of 0.3.0 and 0.4.0](figures-0.3.0-and-0.4.0.md); [The figures of 0.5.0](figures-0.5.0.md); [The figures of 0.6.0](figures-0.6.0.md); [Where the time goes](where-the-time-goes.md); [What a storm does after its cut](storm-after-its-cut.md) |
 
 ## Bugs
 
@@ -246,6 +246,7 @@ found later. Those that are still open are among the [known issues](../docs/know
 ### Since 0.5.0
 
 - [An audit with NAT, bans and a portal](audit-with-nat.md)
+- [A lease stayed tentative beside a released claim](bugs/promotion-beside-a-released-claim.md)
 - [An admission was lost, or ended early, after a power cut](bugs/admission-lost-after-a-power-cut.md)
 - [Admissions outgrew the room for their values](bugs/admissions-outgrow-their-room.md)
 - [Alerts called phones offline when only IPv6 was lost](bugs/alerts-call-phones-offline.md)
@@ -319,6 +320,7 @@ found later. Those that are still open are among the [known issues](../docs/know
 - [Orders did not spread round a change of the operator's key](bugs/orders-during-a-change-of-operator-key.md)
 - [Routers' own packets looped while a driver held the routing lock](bugs/own-packets-loop-behind-the-lock.md)
 - [The pace did not follow a link that slowed down](bugs/pace-misses-a-slowed-link.md)
+- [A download shut other phones out of a very slow link](bugs/pace-only-halves.md)
 - [A socket got another public port if its peer spoke first](bugs/peer-speaks-first.md)
 - [A call between two phones went one-way at the peer's border](bugs/call-at-the-peers-border.md)
 - [A split of 20 minutes merges late over one lossy link](bugs/long-split-merges-late.md)
@@ -394,7 +396,10 @@ found later. Those that are still open are among the [known issues](../docs/know
 - [After `revoke`, the old key was heeded again from members' ids](bugs/old-key-heeded-again.md)
 - [Some of a phone's many downloads stalled for minutes](bugs/one-of-many-downloads-stalls.md)
 - [What a thief ordered under a member's id outlasted `revoke` (open while that member is away)](bugs/orders-in-a-members-name.md)
+- [A confirmed order was on one disk only](bugs/order-on-one-disk.md)
 - [Overload ended short leases](bugs/overload-ends-short-leases.md)
+- [One working disk renewed nothing](bugs/one-disk-renews-nothing.md)
+- [A lease file that had filled its disk never shrank](bugs/full-lease-file-never-shrinks.md)
 - [A pull of records brought what the router had](bugs/pull-brings-what-it-has.md)
 - [A roam's packets waited while an 802.11s radio searched for its peer](bugs/radio-searches-for-its-peer.md)
 - [A second restart forgot the distances on which a neighbour's trail rested](bugs/second-restart-forgets-distances.md)

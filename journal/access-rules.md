@@ -91,7 +91,7 @@ you remove a radio, take its port out of the bridge and reload.
 The daemon sets `ap_isolate=1` through the socket whenever hostapd reports a station, at most once a second. It cannot do so on a radio whose socket it does
 not reach, and hostapd does not say whether the driver obeys. So set it in hostapd's file too, which also covers the time while no daemon runs.
 
-It also gives hostapd its [802.11k neighbours](../docs/fast-roaming.md).
+It also gives hostapd its [802.11k neighbours](../docs/phones.md#less-time-off-the-air).
 
 hostapd lists a phone that has roamed away for five more minutes. So the old router [deauthenticates it](../docs/roaming.md), 0.3 s after it
 learns of the roam. A phone that has gone ignores this.

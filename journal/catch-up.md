@@ -268,3 +268,11 @@ steward asked for its arc back after a merge. With a /13 pool the same run held.
 A router's log of grants jumps to the mark 131,072 once its disk is published, which tells the others that it has ended.
 
 A stall of under 5 s undoes neither stage. But after one of 1.5 s, a router checks with the three before it on the ring before it hands out an address.
+
+## Locations and conflicts in 0.6
+
+A router keeps only the last 2 s of the logs of locations. Each location in force has its number, so one look through the
+table finds what a pull wants of up to 52 logs.
+
+A merge that breaks off can hide locations too. A router in reach repeats its own, so only those of absent routers are
+compared: every 2 s, 52 logs with one neighbour. A log that differs is pulled again from its start.

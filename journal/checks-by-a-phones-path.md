@@ -45,3 +45,21 @@ The count of "no route" errors that judged a marked route is gone, since the che
 - A route with no gateway, as on PPP, is `working` only for 32 checks after a reply to a phone. Name a host.
 - If only packets with a firewall mark have a route by the uplink, it is `working` only if the checks get that mark too.
 - For the first 32 checks of a new route, the interval is 150 ms at most.
+
+## The exact rules in 0.6
+
+Eight checks with no run of four silent ones end a doubt. Replies to phones count as answers too.
+
+A modem or a provider may answer when the line is dead or closed. So a border looks further while phones' packets draw no reply, or
+half of their SYNs or more are not accepted. It is then `doubtful` in these cases, until a far host answers or most SYNs are accepted:
+
+| Sign | For at most |
+|---|---|
+| Its *far hosts* miss six checks. Those are up to four hosts that phones have called and that have answered a check, and up to 16 servers of its TCP connections, which get a SYN, and 16 peers of its calls. A reset proves nothing, nor does a server on port 53 or 80. Nor does an echo, while SYNs fail and several servers accept none. With `uplink_check`, they are only the hosts named there. | 5 minutes |
+| The SYNs come from several phones for several hosts, or the gateway has stopped answering too. The border repeats the last four. | 30 s after the last, or until that gateway is back |
+
+A doubt ends no connection. But while another uplink works, one counts as lost if it used to answer and is silent for 12
+checks. So does one whose far hosts miss 32 while phones hear nothing, if those servers are several and have all its
+open connections, or are 16 that four or more phones are connected to, and if one of the silent hosts used to answer checks. Its connections wait 35 s, and are then ended.
+
+A private address, such as a modem leases while its line is down, takes a public one's place only once a far host has answered by it.

@@ -87,3 +87,15 @@ These lost by reasoning, and were not built.
 **Wrong guess.** That it took a backup or an old file. The model had no recalled claims at all. With them, it showed the same reversal after one split and one restart, between two tentative leases.
 
 **Cost.** Every router writes two entries for each such conflict, and again when the winner renews.
+
+## Clocks and landmarks in 0.6
+
+No router can use up the clock's range. Jumps are free up to a reading of 17 years, and beyond that are held to 30 days a day.
+A clock that reads under an hour may jump to 27 years, so that a new router can join. For example, a router starts with a disk
+that says 28 years. The others keep their own clock, and go on taking its leases. They drop its locations, and count that in
+`clock_ahead`, so its own phones get no packets until you empty its `state_dir`.
+
+After a blackout no router has kept the era running. So a disk also has a *landmark*, which ties the era to the machine's
+uptime and to the wall clock. One machine that has not been booted since dates every disk in its fragment. The wall clock counts if the
+kernel called it synchronised then, and does so again. Neighbours pass such landmarks on with their eras. But it may still be wrong, so it ends no lease. One that it shows to be over
+is not renewed as firm by a small fragment, and gives way to a rival.

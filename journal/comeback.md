@@ -26,5 +26,5 @@ hostapd has no command that forgets a station only if it has not associated sinc
 - A daemon that is paused between its decision and the command still hits the new association. It could see that from the order of hostapd's events, and mend it only by a real deauthentication.
 - A sleeping clone would be cut off in silence whenever its twin roamed.
 
-That would make mistakes far rarer than 0.5.1's, but not impossible. `assoc_sa_query_max_timeout` [shortens the wait](../docs/fast-roaming.md#wpa3-and-owe-a-quick-return) with no such race, at a price in security.
+That would make mistakes far rarer than 0.5.1's, but not impossible. `assoc_sa_query_max_timeout` [shortens the wait](../docs/phones.md#wpa3-and-owe-a-quick-return) with no such race, at a price in security.
 If a rare reconnection is ever judged better than a second at every return, `DISASSOCIATE tx=0` is the command, and only for stations whose flags have `[MFP]`.

@@ -8,8 +8,8 @@ answer is one JSON object a line, then `{"end":true}`, and the daemon closes the
 
 | Request | Lines |
 |---|---|
-| `status` | One: `id`, `name`, `address` (for management), `way_out` (`working`, `doubtful` or `none`: the worse of the next two), `way_out_ipv4`, `way_out_ipv6` (null without `ipv6`), `exit_ipv4` and `exit_ipv6` (null, or the `id` and `name` of the border for new connections), `known_borders`, `working_borders`, `uplink_state`, `carries`, `pool_size`, `held`, `switch_on_trial`, `staged`, `state_dir`, `settings_checksum` (of the file and keys in use), `bans`, `admissions`, `history_error`, `uptime_s`, `ready`, `routers`, `known_routers`, `neighbours`, `leases`, `phones`, `conflicts`, `behind`, `disk_error`, `faults` (sentences on what the operator must mend), `counters`, `version`, `pool`, `routes`, `forwarding`, `uplink` (null if there is none), `interfaces` (`name`, `role`, `up`), `hostapd` (`path`, `attached`; `problem`, which is empty if there is none; and [`neighbours`](../docs/fast-roaming.md), null if it takes none) |
-| `neighbours` | `at` (a next hop), `router`, `up`, `tidemesh`, `rxcost`, `txcost`, `cost`, `silent_s`, `note`, `traffic` (toward it, with `sent_bytes` and `dropped_bytes` since the link came up), [`features`](../docs/babel.md) |
+| `status` | One: `id`, `name`, `address` (for management), `way_out` (`working`, `doubtful` or `none`: the worse of the next two), `way_out_ipv4`, `way_out_ipv6` (null without `ipv6`), `exit_ipv4` and `exit_ipv6` (null, or the `id` and `name` of the border for new connections), `known_borders`, `working_borders`, `uplink_state`, `carries`, `pool_size`, `held`, `switch_on_trial`, `staged`, `state_dir`, `settings_checksum` (of the file and keys in use), `bans`, `admissions`, `history_error`, `uptime_s`, `ready`, `routers`, `known_routers`, `neighbours`, `leases`, `phones`, `conflicts`, `behind`, `disk_error`, `faults` (sentences on what the operator must mend), `counters`, `version`, `pool`, `routes`, `forwarding`, `uplink` (null if there is none), `interfaces` (`name`, `role`, `up`), `hostapd` (`path`, `attached`; `problem`, which is empty if there is none; and [`neighbours`](../docs/phones.md#less-time-off-the-air), null if it takes none) |
+| `neighbours` | `at` (a next hop), `router`, `up`, `tidemesh`, `rxcost`, `txcost`, `cost`, `silent_s`, `note`, `traffic` (toward it, with `sent_bytes` and `dropped_bytes` since the link came up), [`features`](../docs/mesh.md) |
 | `routes` | `prefix` (null for a route to a router), `router`, `seqno`, `metric`, `via` (a next hop or null) |
 | `leases`, with an optional `"sample"` as for events | `address`, `phone`, `state`, `holder`, `granted` (the generation), `renewed`, `remaining_s`, `renewal_remaining_s` (of the record with those stamps), `location` |
 | `find`, with `"what"`: an IPv4 address, IPv6 address or MAC | The matching lines of `leases`. With `"exits": true` each also has `exits`, which is null unless the phone's router says within 1 s that it delivers. |
@@ -46,7 +46,7 @@ answer is one JSON object a line, then `{"end":true}`, and the daemon closes the
   word in `uplink_state`. A link's `cost` is its ETX: the expected attempts for a frame and its answer. It is 4096 for a link
   that failed in the last hour. `link_quality` and `neighbor_link_quality` are the shares of frames that `source` and
   `target` hear on the air. `from_source` and `from_target` are each end's `traffic`, or null if the link is down or that end did not answer.
-- `traffic` is null but on a link to a tidemesh router. It has [`state`](../docs/pacing.md) (`clear`, `full` or `overloaded`), `kbps`, `wait_ms`, and `load` and `dropped` from 0 to 1.
+- `traffic` is null but on a link to a tidemesh router. It has [`state`](../docs/capacity.md) (`clear`, `full` or `overloaded`), `kbps`, `wait_ms`, and `load` and `dropped` from 0 to 1.
 - Each of [the history's](../docs/operating.md) `leases` has `when`, `address`, `phone` (null if unknown), `kind` (`lease`, `lost_lease`, `saved_lease` or `route_only`), `from`, `until`, `began` and `ended` (false where
   the record stops short of that), `granted` (null unless it was heard of late), `clock` and `clock_moved_s`. `clock` is `synchronised`, `set`, `unchecked` or `changed_later`.
 - Times are RFC 3339, in UTC, by the clock of the router that you ask.

@@ -107,3 +107,13 @@ A TURN client that would reconnect at 0.5.1's "port unreachable" after 35 s now 
 | W22 | Had been fixed before. |
 | W28, W43, O14 | [A border's own](bugs/next-holder-gets-old-data.md) |
 | O1, O2, O3, O6, O8 | Open. The first three are not the exits' doing. |
+
+## Corners of the rules in 0.6
+
+The first datagrams of a flow may be on different tours at once. Each stop marks the flow for a second with the exit that it expects, so that they agree.
+The wrapping names the phone, so a border does not confuse two that have one address.
+
+After a doubtful arrival, the other borders on a tour are those that the phone's last router may have taken, if a listed border has just been lost, or one that has just come back.
+A daemon that restarts takes over its predecessor's lists. After a switch from 0.5.1, which has no lists, such a flow waits up to 4 s for borders that are not serving yet.
+
+Datagrams of a translated flow with a hint move after 4 s, unless its exit says that it has failed. The 4 s outlast a link whose delay has jumped by up to a second, which routers first take to be cut.

@@ -310,3 +310,58 @@ These had been listed as not traced:
 | 62001847 p | It fails at 614b0ee7. A location takes 3 s for each of three hops, and eight holds go unanswered. | Only late. Whether the logs waited for each other or for the paused router was not traced. |
 
 `tables_equal` also broke once under `--exits`, by the check's fault. A router had repeated a location for a change of exits, 0.6 s before the end and behind slow links. The check now allows a repeat of the last 5 s.
+
+## The last runs before 0.6
+
+All are `explore --exits --most-routers 16`, in the simulator. An earlier 9 of 1,400 had suggested that stamps, hails and keepalives had tripled the rate. These runs do not show that, and nor do they show a gain from the fixes, since each cause is so rare.
+
+| First seed | Build | Failed |
+|---|---|---|
+| 9100000 | 3797d3bf | 5 of 2,000 |
+| 9102000 | 587d9474 | 2 of over 1,000, and then stopped |
+| 9104000 | df6b3ce2 | 8 of over 4,000, and then stopped |
+| 9110000 | 6ce61add, with the rule of cd294663 | 12 of 6,000 |
+| 9120000 | cd294663 | 11 of 4,000 |
+
+| Seeds | What happened | Outcome |
+|---|---|---|
+| 9101226, 9102846, 9105457, 9107817 | Two calls moved, IPv6 stayed with a paused border, and a connection was reset. | [Fixed](bugs/hints-and-a-lost-exit.md) |
+| 9111379 | An upload was reset. | The lab's phone was wrong, and is fixed. |
+| 9108196, 9113785, 9121868, 9123844 | A call moved as a link's delay jumped by over 0.2 s, just after a roam or its own start. The first was traced. | As `call-with-no-hint-moves-as-its-border-seems-lost`. It is the commonest wrong move. |
+| 9108218, 9123809 | A call moved to a border whose provider had just returned. In the first, it had tried that border while its own restarted. | As `one-way-call-goes-back-to-a-border-that-never-carried-it`. A fix would mark the flows that began at a silent provider, and was not built. |
+| 9101041, 9112755 | A phone came back within 3 s, and its old hint awaited a lost border. With no phone there, that router had not probed the border, so it did not count as silent. The first was traced. | `call-returns-to-a-hint-for-a-lost-border`. To await only a border that has been heard since the phone came would turn some of these outages into moves. |
+| 9101184 | A call had moved, and awaited its stand-in though its exit was back. | `call-awaits-the-border-that-it-moved-to` |
+| 9111232 | Word of a dead provider could not pass a paused router, but the answers to probes could. | `dead-provider-beyond-a-paused-router`. A kernel would have to know that its provider is silent. |
+| 9120940, 9123585, and 9105457 after its fix | A connection by a border that nobody in reach knew was reset just after a router's boot. | [A limit](limits-of-exits.md#after-a-blackout) |
+| 9110849 | A stranded call's wait began again after 2 s off the air. | A limit: `stranded-call-waits-again-after-a-gap` |
+| 9105515 | A call lost 1.01 s at its border's death. | Not traced |
+
+[Known issues](../docs/known-issues.md) has the rest. Of its older seeds, 72016465, 1042370, 91000184, 574782, 3100433 and 730285 pass at df6b3ce2. Their causes were never found, and may only have moved to other seeds.
+71026227 still failed, and is now `lease-stays-tentative-long-after-a-merge`.
+
+## The final daemon of 0.6
+
+A tester (a model) ran `explore --most-routers 16` on 215cf77f, from seed 20000000, in batches of 100. The plan was 50,000 seeds, and time ran out at 27,500.
+
+| Stories | Failed |
+|---|---|
+| `--exits` | 20 of 13,500 |
+| `--delays` | 6 of 4,700 |
+| Neither | 7 of 9,300 |
+
+"Like" means that the shrunk scenario has the same story as a known one. Its cause was not followed through the code.
+
+| Check | Seeds | What happened | Outcome |
+|---|---|---|---|
+| `lease_known` | 20009326, 20025596 | A router that started beside wiped ones, behind a slow link, was ready 0.4 s before its last leases came. | New: `wiped-router-is-ready-too-soon-behind-slow-links`, `router-is-ready-too-soon-beyond-wiped-ones` |
+| `roam_reached` | 20000023 | The phone left a router before its ACK, and got another lease across a split. On a quick visit, a neighbour guessed the unused one. The phone's router later took that too, and dropped the route in use. | New: `router-serves-the-unused-of-two-leases` |
+| | 20001170 | A phone on credit at the only border lost its address to a new lease. The routes were right, but the new holder got nothing from that border for 26 s. It holds without NAT, or with the first phone elsewhere. | New: `next-holder-after-a-phone-on-credit-at-the-border` |
+| | 20008964, 20016039 | A phone came back to a router soon after a cut. | Like `call-returns-to-a-hint-for-a-lost-border` and `silent-phone-at-a-router-without-its-lease` |
+| `connection_kept` | 20004466, 20009132 | A call moved amid three or four restarts. The first fails on 24 of 30 seeds. | New: `call-moves-as-three-routers-restart` |
+| | 20000801, 20000943 | A call moved at a roam, as a link's delay jumped. | Like `call-with-no-hint-moves-as-its-border-seems-lost` |
+| | 20008891, 20020396, 20020688 | A connection from beyond a split was reset early, at a router that had started within 30 s. In two, only its daemon had restarted. | Like [the limit after a blackout](limits-of-exits.md#after-a-blackout) |
+| | 20002612, 20010441, 20011835 | A call stayed at a second border, hung, or went back to a provider that had been dead. | Like `call-begins-by-two-borders-at-a-merge`, `stranded-call-waits-again-after-a-gap` and `one-way-call-goes-back-to-a-border-that-never-carried-it` |
+| `small_fragment` | 20000499, 20006715 | A phone waited while free addresses were on loan, or out of reach. | Like `loser-waits-for-loans-to-other-phones` and `remnants-of-two-districts-meet` |
+| | 20004533, 20005135, 20014636 | A lease was not promoted after a merge or a very slow link. All had leases of 10 s. | Like `lease-stays-tentative-long-after-a-merge` |
+
+The other twelve were not traced, and are in the [known issues](../docs/known-issues.md#failures-that-were-not-traced).

@@ -13,7 +13,7 @@ Put a table's workload in place of `ferry`. Unless noted, a figure is one run at
 tuned to. Misses are in **bold**, and a dash means no samples. [report.md](../docs/report.md#figures) defines the figures.
 
 `--full-probes 2000` probes each sampled roam every 10 ms throughout. A series of probes is a light flow, which
-[pacing](../docs/pacing.md) serves first, so on a full link a phone in mid-download would wait longer.
+[pacing](../docs/capacity.md) serves first, so on a full link a phone in mid-download would wait longer.
 
 Other pages have the [comparison with babeld, BIRD and the baseline](peers-before-0.5.md), and the runs on
 [several machines](#on-several-machines), with real power cuts and 2,400 routers.

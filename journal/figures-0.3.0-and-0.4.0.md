@@ -93,12 +93,12 @@ On idle links, one run of `ferry --seed 2914` held every promise. Ordinary hando
 
 ### On several machines
 
-1,200 routers on [eight machines](../docs/several-machines.md) of 8 cores, about 3 ms apart there and back, whose speeds differ. Each row is one run of
+1,200 routers on [eight machines](../docs/procs-engine.md#several-machines) of 8 cores, about 3 ms apart there and back, whose speeds differ. Each row is one run of
 
     tidemesh-lab generate WORKLOAD --seed SEED > run.jsonl
     sudo tidemesh-lab run run.jsonl --engine procs --machines ... --index N
 
-A *void* run is one in which [the lab or a machine fell behind](../docs/several-machines.md#void-runs). It is no pass, and its figures are only a guide.
+A *void* run is one in which [the lab or a machine fell behind](../docs/procs-engine.md#void-runs). It is no pass, and its figures are only a guide.
 
 | Workload, seed | Commit | Promises | Every roam, p50 / p99 | Hard, p99 | Also |
 |---|---|---|---|---|---|
@@ -117,7 +117,7 @@ A *void* run is one in which [the lab or a machine fell behind](../docs/several-
 The last three rows are not traced, so the busy machines may not be their only cause.
 
 **A real power cut.** Every machine lost power about 20 s into `arrivals --seed 1511`, at eba92a8, with all that had not been synced. Phones held 68,152 leases.
-After a [start from the disks](../docs/several-machines.md#losing-power), every one was in all 1,200 tables.
+After a [start from the disks](../docs/procs-engine.md#losing-power), every one was in all 1,200 tables.
 
 ## Simulator
 
@@ -156,7 +156,7 @@ Flash in `arrivals` and `split` scales a minute's burst of new leases to a whole
 
 ### Limits
 
-Single simulated runs, each from `tidemesh-lab generate` with the options shown. `--slow` [slows every router's processor](../docs/lab.md#slow-processors).
+Single simulated runs, each from `tidemesh-lab generate` with the options shown. `--slow` [slows every router's processor](../docs/lab.md#what-is-modelled).
 
 | Run | Commit | Promises | Also |
 |---|---|---|---|
@@ -179,12 +179,12 @@ The target is 5,000 routers with 250,000 phones. That needs about 80 GB, and has
 |---|---|
 | Gap over every roam | A *hard* roam is one to a far router, or near a failure. They are half or more of the slowest 1%. [The rest](replay.md#what-the-slowest-roams-are-made-of) are notices that were lost or had to ask the way, and probes that come from far away. |
 | Probes lost | On some seeds the ferry's terminal lies behind one lossy link, which [the lab's probes alone fill](pacing.md#a-bulk-lane-that-hardly-moves). With `rush --seed 901` a roam then loses 8 probes, on either engine. |
-| A download's stall | Downloads are now [slowed without loss](../docs/pacing.md). A frame that a radio gives up on still stalls one for up to 0.5 s. |
+| A download's stall | Downloads are now [slowed without loss](../docs/capacity.md). A frame that a radio gives up on still stalls one for up to 0.5 s. |
 | Reroute | The median is 80 to 100 ms. The slowest are those whose way round is long, or that meet several dead routers. The [search](../docs/mesh.md#repair) then takes several rounds, and names every route behind the link. |
 | Control share on a `day` | The lossiest links need about 5% with no fault. A search for a thousand routes adds the rest. |
 | Route flaps on a `day` | Each router that returns counts as a merge, and other links change in the same 10 s. |
 | Merge | All that one side lacks crosses one link, and catch-up may use under half of it. That takes 2.3 s, and [the rest of the way](catch-up.md#toward-a-merge-in-3-s) 1.1 s. |
-| Control on a shared channel | 11% of the air at the median and 31% at most, against 8% and 30%. That is the mean of seeds 301 to 316 of `ferry --routers 120 --channel-kbps 6000`, simulated at b97cef4. [Checks of one-way traffic](../docs/babel.md#noticing-a-failure) are 4.6 of the 11 points. |
+| Control on a shared channel | 11% of the air at the median and 31% at most, against 8% and 30%. That is the mean of seeds 301 to 316 of `ferry --routers 120 --channel-kbps 6000`, simulated at b97cef4. [Checks of one-way traffic](../docs/mesh.md#noticing-a-failure) are 4.6 of the 11 points. |
 | CPU | In `ferry --routers 120 --seed 901` on real processes, the daemons take 0.98 cores against 0.2.0's 0.94, and the busiest 2.6% against 1.6%. A router wakes 83 times a second, at about 90 µs each, and no function of its own takes over 2%. |
 
 ## Runs that broke a promise

@@ -77,3 +77,66 @@ Times are ms: p50 / p99 / p99.9 / max (samples). "inf" is 1e9, and "-" is no sam
 - connection_kept checks connections through NAT, so 0.4.0 has no count to compare.
 - Most of 0.5's longer run is its warm-up.
 - **Not run, for lack of time:** 0.4.0's storm 23423, a third storm (23424) and a second rush (23425).
+
+## Full size in the simulator
+
+These ran at 36c131dd, on seeds from 9301 up.
+
+| Workload | Seeds | Promises | Gap, p99, ms |
+|---|---|---|---|
+| `ferry` | 3 | held | 21, 22, 38 |
+| `storm` | 3 | held | **78, 63, 117** |
+| `rush` | 1 | held | 27 |
+| `churn` | 1 | held | 80 |
+| `split` | 1 | **`roam_reached` broke 124 times, and `lease_known` once,** [at the merge](bugs/long-split-merges-late.md) | **105** |
+
+## Cities in the simulator
+
+`bench/scale run` simulates one `storm` at each size, with 125 routers in a district. CPU and memory are the whole simulator's, divided by the routers.
+So they include the lab's share, and leave out a daemon's program and system calls.
+
+![A router's costs against size](../docs/images/scale.png)
+
+| Routers | CPU, ms a second | Memory, MB | Control: mean link, kB/s | Busiest link | Gap, p99, ms | Promises |
+|---|---|---|---|---|---|---|
+| 300 | 2.1 | 3.5 | 3.4 | 6.6% | 23 | held |
+| 625 | 2.8 | 3.4 | 4.5 | 13.0% | **65** | held |
+| 1,250 | 4.1 | 4.3 | 7.0 | 14.5% | **247** | **`roam_reached` broke twice** |
+| 2,500 | 6.6 | 6.5 | 10.6 | **23.9%** | **184** | held |
+
+## The limits that were next
+
+- **5,000 routers have not run on real processes.** They need about 125 machines. Among 60, some machine's host held it up beyond the lab's limits in every run.
+- **No simulated run of that size has reached its verdict.** Its warm-up takes 60 GB, against a target of 40, and the run was stopped at 76. Twice that city would need about 220 GB.
+- Control passes 15% of a link beyond about 1,250 routers. Meeting that target in a city needs [roams that stay local](local-roams.md).
+- Routers at one place [borrow about 1,200 addresses a second](a-citys-memory.md#time), once their own are used up.
+- A pool has 1,048,576 addresses at most, so 500,000 phones that come and go need leases of half an hour.
+
+## Beside babeld and BIRD
+
+These ran at 98c855ac, [as the page on tuning tells](peers.md#again-for-05). `bench/compare*.csv` at 6942391a have every run, with 0.4.0's.
+A cell has the median run and the worst, in ms.
+
+| Routers | System | Runs | Gap p50 | Gap p99 | Lost | Loops | Control, % of a link | Memory, MB |
+|---|---|---|---|---|---|---|---|---|
+| 15 | tidemesh | 2 | 8.8 (9.5) | 21 (22) | 0 | 0 | 2.1 | 12 |
+| 15 | tidemesh, no replay | 3 | 13 (14) | 26 (27) | 3.6 | 0 | 2.4 | 12 |
+| 15 | babeld, fast | 2 | 17 (112) | 103 (never) | 4.8 | 4 (19) | 18 | 3.2 |
+| 15 | babeld, quiet | 3 | 86 (87) | 4,011 (never) | 15 | 75 (149) | 1.8 | 3.1 |
+| 15 | BIRD | 3 | 110 (111) | 519 (525) | 15 | 2 | 50 | 4 |
+| 30 | tidemesh | 3 | 9.8 (9.9) | 21 (23) | 0 | 0 | 2.9 | 13 |
+| 30 | tidemesh, no replay | 3 | 14 | 29 (30) | 3.6 | 0 | 3.1 | 13 |
+| 30 | babeld, quiet | 2 | 77 (79) | 968 (1,192) | 13 | 147 (243) | 3.3 | 4.2 |
+| 30 | BIRD | 3 | 164 (172) | 923 (1,161) | 21 | 24 (28) | 44 | 5.3 |
+
+### With full links
+
+| Routers | System | Runs | Gap p50 | Gap p99 | Lost | Download, kbit/s | Its stall, p50 |
+|---|---|---|---|---|---|---|---|
+| 15 | tidemesh | 3 | 9.9 (10) | 31 | 0 | 631 (325) | 63 (81) |
+| 15 | tidemesh, no replay | 3 | 14 | 37 (44) | 3.6 | 387 (370) | 265 (283) |
+| 15 | babeld, fast | 3 | 39 (40) | 3,017 (3,243) | 8.6 | 605 (546) | 213 (228) |
+| 15 | BIRD | 3 | 112 (119) | 524 (643) | 15 | 290 (261) | 330 (386) |
+| 30 | tidemesh | 3 | 10 | 29 (32) | 0 | 423 (403) | 68 (69) |
+| 30 | tidemesh, no replay | 3 | 15 (16) | 37 (41) | 3.5 | 473 (204) | 232 (271) |
+| 30 | BIRD | 3 | 178 (179) | 1,214 (2,428) | 23 | 225 (117) | 452 (692) |

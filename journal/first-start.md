@@ -54,3 +54,28 @@ The simulator has no link that loses only unicast, so the real fault is a unit t
 - Any router with no route was waited for. The explorer then found one that stalled every 3 s, lost its links each time, and was never ready. Only a router that has never been in reach counts now.
 - A waiting router confirmed no leases, so one that had lost its disk left its neighbours short of their ten. Confirming needs no ring, and no longer waits.
 - Slow processors alone hardly cause this. With 60 routers, each 3,000 times slower, there was one duplicate.
+
+## The exact rules of readiness in 0.6
+
+Each router gives its *word* on its own table, by a jump of the mark in its log of grants. So the word comes after all that it covers.
+
+| Word | Marks | Meaning |
+|---|---|---|
+| Reading | From 0 | Its disk is still to be published. |
+| Behind | From 114,688 | Its disk is published, but it is still catching up. |
+| Level | From 118,784 | It has had all that its neighbours had. |
+| Whole | From 131,072 | It has the table. After a pause it says "behind" and "level" again, by the last two marks of every 32,768. |
+
+- If any router in reach is whole, a router is ready only once it has all that a whole neighbour has. That wait has no deadline.
+- If none is, as after a blackout, it waits until each router that was in reach at 3.5 s has published its disk, and no neighbour is behind. Among too few routers, none may be behind. It gives up after 3 minutes, and counts
+  that in `starts_cut_short`. If routers leave its reach meanwhile, it waits 4 s for their return, unless it was serving before they came.
+- Routers that began from their own disks do not call themselves whole while they are fewer than they once reached, or than ten of
+  those that their disks name. They serve. From when a whole router comes into reach until they have its table, they lend no address and refuse no phone. They go on renewing, and
+  give new phones tentative leases of other routers' addresses.
+
+A router that has caught up, but is not ready 7.5 s after its start, renews the leases that it knows. A recalled lease
+stays recalled then, since its rival may be on a disk that is still to be heard.
+
+After a blackout, what the table's copies add is at first in no log, so the starting routers pass on word of the newest copy. A router whose own
+is older, or lacks over an eighth of what the logs brought, first fetches the rest by the audit. It asks its next hop toward that copy, which answers
+once it has done the same. A hop that stays silent for 4.5 s is given up. A copy whose router starts over 1.5 s later may come as in a merge.

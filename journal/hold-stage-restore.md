@@ -68,7 +68,7 @@ follows if its label was ordered and it has staged the terms of the latest switc
 
 With [an operator's key](../docs/keys.md), `switch` needs `--operator-key`, and only an enrolled router follows from outside the mesh.
 
-A router that missed the order may get no records. Its neighbours then put the labels' hashes in [their Hellos](../docs/babel.md), a second each. It believes those once it has caught up and reaches
+A router that missed the order may get no records. Its neighbours then put the labels' hashes in [their Hellos](../docs/mesh.md), a second each. It believes those once it has caught up and reaches
 at most half of the routers that it knows, and gives the order in its own fragment. If it knows of a later switch with other terms, the Hello must name one that it has never heard of.
 
 ## The files of a hold

@@ -225,3 +225,26 @@ and the station may be a real phone from across a split.
 
 If every router within reach has a failing disk, nothing is acknowledged, renewals included. A copy in a neighbour's
 memory would survive the loss of the granter, and the granter's disk would survive a power cut, but neither survives both.
+
+## The exact waits and endings in 0.6
+
+A phone that has a lease to lose is not kept waiting for a silent steward or ballot. It does wait for a witness, so
+a short lease can run out.
+
+| It waits for | At most | And then |
+|---|---|---|
+| The steward, for a lease that runs here | 2 s | It is renewed. |
+| The steward, for a lease that ran out here in the last minute | 3 s, or 4 s for a renewal | It gets its address tentatively, unless this router has called that lease over in a canvass. |
+| The steward's disk, for an address that it is using | 1 s | The loan is made, as when that disk fails. |
+| Ten routers | Three fifths of the time that it has left, which is 5 s if it is reconnecting | It stays tentative. The late answer can promote its next renewal. |
+
+| The phone | Its claim |
+|---|---|
+| Leaves | Runs out by itself. |
+| Sends a RELEASE | Gives way to a tentative, doubted one, which loses to any other. That keeps the address for as long, since nothing could order a RELEASE against requests at other routers. |
+| Loses a conflict | Is revoked by the router that tells it. |
+| Wins a conflict, but fails a challenge | Gives way as at a RELEASE. If that would still bar the other phone, it ends, but no DISCOVER gets the address until it would have run out. |
+| Sends a DECLINE | Keeps the address out of use for the rest of the lease, and for at least 10 minutes if leases are that long. It ends no renewal that reached a router after it. |
+
+In a nearly full pool, a station that the access point does not list starts with a tentative lease, so that made-up MAC
+addresses soon give their addresses back.

@@ -30,3 +30,8 @@ that (`test_an_untranslated_connection_to_a_public_network_outlasts_its_borders_
 **Left.** If one of two borders loses the network for a moment, the other is its only one. No flow then decides, and that border's refusal reaches the phone (found by the phones tester, a model). Routers would have to remember who had it.
 
 A caller from the internet has no network that a border could list. Its answers still take the phone's best exit.
+
+## A public network
+
+A public network is tried over the internet if its borders are out of reach, or if it lies on a failed uplink or behind a
+tunnel beside one.

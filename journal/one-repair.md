@@ -65,3 +65,17 @@ A hail costs a round trip that the wide search did not. Starting 140 ms sooner p
 - **A merge after a short split** now costs more than the cut: 247,000 wake-ups and 17 million entries, when that cut heals after 4 s. Routes come back with their old seqnos, are not feasible, and every router is asked for a new one.
 - **Retractions that nobody hurries have a long tail.** On an idle grid 20 hops deep, nine in ten are done 1.3 s after a cut, and the last took over 3 s on 1 seed of 15. Stale offers are therefore ignored for 2 s, where the tables above had 1 s.
 - **A ring of 70 that loses 30%** takes over 1.8 s on 3 seeds of 40, and up to 3.1 s.
+
+## The bounds of a hail in 0.6
+
+When the next hop retracts a router that has not answered, the other
+neighbours' routes are about to go too, so for 2 s only a new offer, a new seqno or an answer brings the route back.
+
+A hail wakes the routers within four hops. It wakes further ones only if over four routes are missing, and each router does that five times
+at once, and then once a second. A retraction goes with the news, unless it is of a border.
+
+Each router raises its seqno every minute or two, which restores the true metrics. Each end of a mended link asks for that after 5 s, for
+the 16 nearest routers beyond it. A router that is stopping has its neighbours search while it still forwards.
+
+The asking ends too. Searches and wishes follow routes, one down and one up. A lead points to a neighbour that had the same answer sooner, or has a later
+one, so pleas make no circle. Hails go 127 hops at most, and leads last 2 s.

@@ -141,3 +141,10 @@ The asking daemon grew by 0.9 MB.
 |---|---|
 | Its disk is in another machine | Every mesh interface is there, and no recorded MAC address is. Besides, each interface that had a maker's address has another maker's address, or no mesh interface has a recorded name. A change in a locally administered address shows nothing. |
 | Another running router has its id | That router sends it a *namesake* message (topic 72, with one number: its title). The higher title keeps the id, and then the higher router-id. The machine on which `identity` was written has the best title, and next a router that has run before. |
+
+## Surveys that overlap
+
+A link that fails meanwhile loses the rows behind it, and the survey then runs once more.
+
+When so many routers ask at once that the rows would crowd a link, the first to finish lends its rows to the others.
+The census before a `switch` takes no lent rows.

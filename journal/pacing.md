@@ -212,3 +212,10 @@ filling the bucket, and so hiding three faults (4c3202d, 45d205f):
 - The kernel heard of a cut 50 ms late, or not at all while everything was dropped, and the first echo after a cut caused a second.
 
 The bucket then dropped nothing in 12 runs of 12. In the unit test's model, a bucket of 32 ms is now filled to 94%, from 98%.
+
+## The exact rules of the pace in 0.6
+
+Only a wait of over 50 ms takes the pace below an eighth of `link_kbps`. A delay is taken for the link's own if the neighbour
+got all that was sent, and a lower pace did not shorten it. So is one that has stopped falling while too little is sent to keep up such a queue.
+If the routers' own messages keep a queue overflowing, their budgets fall too, to as little as a 64th, and recover within 16 s.
+A paused or dead daemon leaves the last pace in force.

@@ -135,7 +135,7 @@ All systems get the same links, phones and probes, and authenticate their messag
 The comparison has these limits:
 
 - All namespaces on a machine share one lock for kernel routes, which slows the peers and plain mode. So their larger
-  runs span [several machines](../docs/several-machines.md). Even so, **a failure may be the machines' and not the daemon's**:
+  runs span [several machines](../docs/procs-engine.md#several-machines). Even so, **a failure may be the machines' and not the daemon's**:
   `babeld-quiet` failed at 240 routers on three machines, and survived on six. So its failure at 480, on six, is
   probably theirs. BIRD's failure at 120 was the same on one machine as on three.
 - The peers' p99 is noisy, because it falls among their few very slow roams.

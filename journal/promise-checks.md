@@ -103,7 +103,7 @@ phone that had left, so the pool stayed full.
 | `lease_known` | A router has not taken it by then, or its final table ends it over 3 s before the phone does. |
 | `address_kept` | A phone is refused, renumbered, revoked or deauthenticated, or another station gets its packets, and no claim exists that may beat its own, or its router had named it the winner. A claim that ended before the lease was granted may not, at a router that knows the lease. A lease is lost because a request for it went unanswered for 4 s. |
 | `roam_reached` | An outage goes on past that. Every association is probed both ways, and again at random later times. A phone in a conflict must have its packets, or be deauthenticated, within 10 s. |
-| `no_long_loop` | A packet crosses one link twice in the same direction, or the simulator finds a loop in the tables, for that long. |
+| `no_long_loop` | A packet crosses one link twice in the same direction (three times if its stamp's version rose), or the simulator finds a loop in the tables, for that long. |
 | `conflict_settled` | A router that must hold both leases names no winner, or another than the rest. A loser uses the address for 1 s more, or its request is not refused in 3 s. A final table misplaces a phone that has stood still for 10 s. Two phones with one MAC address are not reported, or the route keeps moving between them. |
 | `small_fragment` | An ACK is of the wrong kind, or a new firm lease is written 5 s after its fragment became small. A small fragment refuses a firm lease, known there or not. A phone that asks three times has no ACK after 10 s of the router's running time, unless the pool may be full and the router has said so. |
 | `connection_kept` | In a scenario with [`nat`](../docs/lab.md), a connection is reset or ended for any other reason, a new one is late, or one hangs for 40 s and is not ended. A visit of under 2 s across a split does not count as reach. The last border in reach may keep its connections while its provider is dead. |

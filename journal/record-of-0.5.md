@@ -61,7 +61,7 @@ A script gave most their cause from the record's own evidence, by rules that cam
 | 833 | [Limit](../docs/promises.md#limits) | A side lost power, and no disk in its reach had the lease or its last renewal |
 | 152 | Limit | The lease was granted or renewed beyond the cut. The phone then sent DISCOVER, or was renewed as tentative. |
 | 150 | Limit | Every router had been off, so a claim ran long, by less than its length. All were in `flicker`. |
-| 129 | [Bound](../docs/table.md#stamps-and-lifetimes) | A prefix was advertised from a recalled claim, and outlasted the true one by 6 s at most. These are all 93 that were not "known in 5 s". |
+| 129 | [Bound](../docs/table.md#time) | A prefix was advertised from a recalled claim, and outlasted the true one by 6 s at most. These are all 93 that were not "known in 5 s". |
 | 26 | Limit | A lone router started with an old or empty disk |
 | 23 | Limit | A phone named an address whose owner was out of reach, and got it tentatively |
 | 10 | Bound | A phone lost to a rival that had renumbered across the split |

@@ -55,3 +55,12 @@ A version is not the time of a sighting in three cases, and each always asks: it
 These two histories look the same to both routers. A sleeper joins A, and B 1 ms later; or B, and then A. Messages take 5 ms, and may take 1 ms one way and 9 the other.
 Whichever router keeps the route, in one of them the phone has no packets until it wakes, unless it is made to associate again.
 The same holds when the other router is gone, and the version is within its error.
+
+## Late routers, and lists that date nothing
+
+Only a visit that is shorter than a message's way between them needs a recall,
+or one of under 2 s that only hostapd's lists show. With 802.11r the lists date nothing, so a sleeper that came while no daemon ran is recalled.
+
+A router's own lateness never counts against a phone. It judges a silence only when no frame or report waits to be read,
+or when it has read a second past the deadline. After a stall it probes again. While it catches up it takes no route, but ends one that its table bars. After a restart it goes on hosting the
+last daemon's phones with no word from them, unless the table places them elsewhere.

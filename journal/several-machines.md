@@ -3,7 +3,7 @@
 At acf87a9, `storm`, `split` and `arrivals` were void on a 32-core machine, nothing larger than 1,200 routers fitted, and
 no daemon had ever synced to a real disk. The machines below are 8-core AMD EPYC virtual machines. Their traffic goes
 through tunnels in user space, and their speeds differ by up to a half. A bare UDP round trip took 1.0 ms at best, 2.0 ms
-at the median and 3.1 ms at p99. [The manual](../docs/several-machines.md) has the final figures.
+at the median and 3.1 ms at p99. [The manual](../docs/procs-engine.md#several-machines) has the final figures.
 
 ## The design
 

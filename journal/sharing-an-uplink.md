@@ -43,3 +43,7 @@ With BBR they stay apart until those connections end. The next daemon would have
 
 The test with BBR failed 3 times in 6 within three minutes in which the machine's host took 4 to 11 of its 32 cores. In the next minutes it held 20 times in 20, as did the build of 454b8996.
 That the host was the cause is inferred from this alone. A measurement of shares is now void, whatever it shows, if the host took over 5% of the processors.
+
+## What does not wait in the queue
+
+Neither the LAN's traffic nor IPv6 fragments from the internet do. After a restart, connections that were open are slowed only by losses, which BBR ignores.

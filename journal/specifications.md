@@ -70,7 +70,7 @@ that returns within milliseconds.
   and every 20 ms none. Waiting 3 s instead also worked, but kept the phone that stays without a route for that long.
 - A release could overtake the same phone's next lease at another router.
 - One flow at 109% of a link's rate left bystanders without packets for 5.5 s, and 600 phones walking to one router
-  drowned in the lab's own probes. Both hold now that phones' traffic is [paced](../docs/pacing.md).
+  drowned in the lab's own probes. Both hold now that phones' traffic is [paced](../docs/capacity.md).
 - A ring of 60 routers at 30% loss took 2 to 2.9 s to get round one cut, and broke `roam_reached` in 18 runs of 20.
 
 ## What still breaks

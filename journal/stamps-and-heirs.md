@@ -53,9 +53,26 @@ Before stamps, seed 5701 had 194 ms and 1,060 ms. With stamps alone it once had 
 - One roam in 100 jumps anywhere, and those take up to 214 ms at p99. They use most of the 20 places that a p99 allows.
 - Of 3,000 fresh explorer seeds, one broke `no_long_loop`: 577963, with `--most-routers 40 --routes anchored`, in a rolling restart. For 1.2 s each probe crossed two links twice, and the tables had no loop.
   By the trace, a stopped daemon's kernel sends it to an heir, a router further on has a later version and turns it back, and that kernel sends it to the heir again. The stamp rose, but the check does not read versions.
-  In a replay two probes that were followed reached the phone's router after 13 hops, and no probe crossed a link twice with one version. `packet-passes-an-heir-twice-in-a-rolling-restart` is a shorter form, which breaks on 13 seeds of 300.
+  In a replay two probes that were followed reached the phone's router after 13 hops, and no probe crossed a link twice with one version. `packet-passes-an-heir-twice-in-a-rolling-restart` is a shorter form, which broke on 13 seeds of 300.
+  The check was wrong: each probe came back once, since a later location turned it, which is what stamps are for. It now passes over one second crossing with a later version, and no seed of 300 breaks.
+  Making the version part of a crossing's key was simpler, but would have missed a router that raises the version on every lap.
 
 ## Wrong guesses
 
 - An heir dropped a packet whose version it lacked, as any named router does. An heir whose daemon was restarting then lost 420 ms of packets for a neighbour that was alive. It now passes them on by what it has.
 - A notice counted as installed if the table had its version. With two locations of one version, and the winner held back, the old router told the winner that it had lost.
+
+## Corners of the rule in 0.6
+
+A stamp has the last 16 bits of a version. A location of over 68 minutes counts as version 0, so that the others can be compared.
+A packet that names its phone has no room for a version, and only the router that it names turns it.
+A packet for the pool that finds no location at its first router is dropped. It never takes the default route.
+
+The count is only a backstop. The router that a location names published it, and so has it or a later one. Each turn therefore leads to a later
+location, and the last is the phone's. Only a router that has restarted can lack its own, and until it has caught up it drops those packets.
+The test `Stamps` runs the real programs with every combination of stale, missing and wrong locations and heirs at three routers.
+
+IPv6 that has no room for the wrapping carries only the version, and each router then acts as the one that it names. If that is 0, or two routers have published the same one, only the hop
+limit ends a loop between tables that differ.
+
+A router writes its first will 2 s after it has a neighbour, and another only for a neighbour that the last one lacks. With no heir in reach, packets follow the trail, and a roam waits for the flood.

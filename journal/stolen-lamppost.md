@@ -56,6 +56,6 @@ Once any router is enrolled, an unlisted border is left out of every choice of e
 `revoke` seals a random key to each enrolled router, with HPKE (RFC 9180: base mode, X25519, HKDF-SHA256, ChaCha20-Poly1305). A last record puts it into effect.
 Each router then uses both keys for 10 s, or for up to a minute while it is still copying records, and after that only the new one.
 
-A router that hears a member with another key puts that member's sealed key in [its Hellos](../docs/babel.md), twice a second. The signature makes up for the MAC.
+A router that hears a member with another key puts that member's sealed key in [its Hellos](../docs/mesh.md), twice a second. The signature makes up for the MAC.
 The member then pulls the other records, and passes them to its own fragment. The order for a switch reaches a member that missed it in the same way.
 A router answers eight such routers a second, and checks eight such signatures.

@@ -58,3 +58,16 @@ With no operator's key, every router's bans and switches used to count. That was
 Overruled orders are records of their own, so one history of `RoutersAgreeAfterRandomCutsAndRestarts` has 18,000 records for 5,000 phones. Its routers took 38 s to agree, against the test's 35 s.
 A router pulled a megabyte that it had meanwhile got elsewhere, and its other neighbours' news waited for that. A pull that brings nothing new for 2 s now loses its turn, which made it 32 s. The other 29 histories take 18 s at most.
 The needless pull itself [went later](bugs/pull-brings-what-it-has.md). Only clang's builds drew that history, since the test's draws depend on the order in which arguments are evaluated.
+
+## The clock of records in 0.6
+
+Records end by the district's own clock. It runs with each router's uptime, and jumps to any later reading in a message or
+on a disk, so a router that was off learns at once what has ended.
+
+If all routers of a fragment were off, its clock is behind by that time until it meets one that stayed up. A power cut
+adds up to 15 minutes. When the clock then jumps by 5 s or more, each admission keeps the time that it has left, less whatever
+more of its age the other side knows. For example, a side gives an admission between two blackouts. The other side has never
+heard of that era, so the admission moves with the whole jump.
+
+**No jump shortens an admission whose age a router knows,** so a thief cannot end admissions by pushing the clock on. An age is known unless
+all routers have been off since. Jumps are rationed as the table's are, from a reading of 68 years.

@@ -70,3 +70,10 @@ One release starts the next, so these names in `state_dir/update` must last:
 | `passed` | It was `started`. Its program obeys `TIDEMESH_UPDATE`, which names the update that a process runs, and reports a sound start. |
 | `replaces`, `started`, `why` | The installed program's CRC-32; the trial's boots since its last clean stop, one a line; why it failed |
 | `passed-cold` | It has also been judged after a boot. |
+
+## When a stand-in runs
+
+A stand-in is tried for up to 3 minutes, and then the update again. If the router is alone with both, it compares them each hour. A hold puts each step off until `--release`.
+A trial of under a minute shortens these times in proportion, to no less than a sixth. A stand-in that must refuse the update's settings serves no phones.
+Until an update reaches wave 3, a router that is new or returns still gets the last one that did. If a bundle of an earlier release was
+signed before the router's package was installed, the router takes only its settings, and `update` says so.

@@ -10,7 +10,7 @@ the same build's cost varied by a third between runs. **Every storm was void,** 
 
 ## 0.5.1 and 9ab7346b, in turns under one lab
 
-| Seed | Gap, p50 / p99, ms: 0.5.1 | Now | `roam_reached` broken: 0.5.1 | Now | Daemons' cores: 0.5.1 | Now |
+| Seed | Gap, p50 / p99, ms: 0.5.1 | 9ab7346b | `roam_reached` broken: 0.5.1 | 9ab7346b | Daemons' cores: 0.5.1 | 9ab7346b |
 |---|---|---|---|---|---|---|
 | 56101 | 81 / 25,030 | 24 / 2,750 | 10,072 | 6,070 | 19.5 | 14.3 |
 | 56102 | 24 / 2,550 | 13 / 440 | 886 | 50 | 16.0 | 10.9 |
@@ -19,7 +19,7 @@ the same build's cost varied by a third between runs. **Every storm was void,** 
 On 56101 and 56103, 0.5.1 also broke `address_kept`, `lease_known` and `small_fragment`, and on 56101 its warm-up did not finish. Now only `roam_reached` and
 `connection_kept` break. `ferry` (56105) was valid and held every promise, at 12 / 62 ms, or 38 ms at p99 for near roams. `rush` (56104) was void and broke none, at 19 / 145 ms.
 
-## The phases of 56103, now
+## The phases of 56103, at 9ab7346b
 
 | Phase | Daemons | Frames and routers' kernels | Idle | A daemon's wait for a core, ms a second: half; 90%; the last |
 |---|---|---|---|---|
@@ -37,6 +37,18 @@ and frames gives the ferry 9 cores, and it takes 20.
 that waited longest ran for only 13 ms of that second, so it had no extra work of its own. The breaks that were read were phones that roamed round the cut and whose
 router had yet to learn that their border was lost.
 
+## The same seed on the final daemon, 215cf77f
+
+The run was void, with a p99 of 131 ms, and a median of 12 against a floor of about 6. [Another entry](storm-after-its-cut.md) has the changes between.
+
+| Phase | Daemons | Frames and routers' kernels | The host | Idle | A daemon's wait for a core, ms a second: half; 90% |
+|---|---|---|---|---|---|
+| No roams, 55 to 60 s | 5.3 | 4.5 | 1.0 | 21.7 | 1; 2 |
+| The ferry, 15 to 20 s | 10.2 | 8.4 | 3.3 | 11.4 | 5; 10 |
+| The cut, 25 to 30 s | 14.9 | 11.2 | 1.9 | 4.1 | 86; 146 |
+
+The longest wait in one second was 591 ms. On 16 cores, another seed's storm was late (p99 950 ms) but lost no lease, threw off no phone and reset no connection.
+
 ## On the way, on seed 56001
 
 Each row is one run on another machine, so the rows show no change's own gain. The entries of each change have those, from the simulator.
@@ -52,6 +64,6 @@ So the shorter tours explain most of the fall in breaks. Hails cut the simulator
 
 ## What stands in the way
 
-- **Rest is dear.** With no roams, daemons and frames take 11.5 cores, over half of what the ferry takes. At 454b8996 the ferry's profile was flat: no function of the daemon's had over 2.1% of the machine.
+- **Rest is dear.** With no roams, daemons and frames take about 10 cores, over half of what the ferry takes. At 454b8996 the ferry's profile was flat: no function of the daemon's had over 2.1% of the machine.
 - **The cut asks for more than the 12 cores that the ferry leaves.** Its hails still arrive 1.7 million times in a run, and its retractions alone are 4 million entries.
-- The cut has not been profiled since hails. The one try timed out in its warm-up.
+- [The cut's profile](storm-after-its-cut.md#what-stands-in-the-way) is now flat too.

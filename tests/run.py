@@ -156,7 +156,7 @@ class Stage:
 
 def quick(stage: Stage) -> None:
     """only if named: `unit` without the model, the explorer and the largest scenarios"""
-    stage.ctest(BUILD, "--exclude-regex", r"^(model|explore)\.|among-slow-routers")
+    stage.ctest(BUILD, "--exclude-regex", r"^(model|explore)\.|among-slow-routers|full-size")
 
 
 def unit(stage: Stage) -> None:

@@ -7,7 +7,7 @@
 **Cause.** East's pull skipped claims that west had renewed, and the link failed before the renewals came. East's marks were then as high as middle's. The
 audit, which should have mended that, left any large difference to the logs. It also looked at one slice in 2 s, so among 60,000 leases a small difference took an hour.
 
-**Fix.** Marks are no longer taken for proof. The ends of each link that comes up [compare their whole tables](../../docs/table.md#the-audit), until they agree. The audit
+**Fix.** Marks are no longer taken for proof. The ends of each link that comes up [compare their whole tables](../../docs/table.md#anti-entropy), until they agree. The audit
 leaves a difference to the logs only while the marks differ too, and answers with as many messages as it takes.
 
 **What lost.** Going back to a trusted mark when a session ends. The routers behind the puller have by then taken its marks, so all would have to go back, or new

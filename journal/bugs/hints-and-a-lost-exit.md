@@ -28,4 +28,37 @@ The first border to come back therefore opened the call again. For 5 s after tha
 ## A denial that was not its exit's
 
 A connection was reset 5 s after its provider failed, just after a roam (seed 2500038). By reading, its first tour left the lost border out, its hint then came from the last router, and the tour's denial was taken for that border's own.
-**It is still open** (`connection-is-reset-at-a-roam-as-its-provider-fails`, 9 seeds of 81). To count a denial only while the exit serves took that to none, but a listener was then not told by a border that had lost power, and so it was taken back. The hint must say whether the exit itself denied the flow, or a tour that took it in.
+The hint had one flag for whether its last segment had been to the exit, and an earlier segment's receipt was read against it.
+
+| Option | Result |
+|---|---|
+| Count a denial only while the exit serves | No seed failed, but a listener was not told by a border that had lost power. It was taken back. |
+| The segment's wrapping says that it goes to the confirmed exit, and the receipt repeats that | Chosen, and the flag went. `connection-is-reset-at-a-roam-as-its-provider-fails` failed on 8 seeds of 100, and now on none of 300. |
+
+By reading, the flag had a second race: a straight segment's denial that came after the next had begun its tour ended the connection, though another border might yet claim it.
+
+## A restart forgot an awaited border
+
+A call moved as its router restarted (seed 9101226). Its border had been silent for half a second, so the last plan had it only as awaited, and the list that named it had not been published.
+The new daemon asked only for the plan's stops. It now takes the awaited borders too (`call-stays-as-its-router-restarts-while-awaiting-its-border`: 20 seeds of 150 before, and none after).
+
+## IPv6 stayed with a paused border
+
+A provider failed, and its border's daemon paused before it had noticed (seed 9102846). That kernel answered probes, so the border stayed live, and IPv6 was lost for up to 30 s beside a border that worked.
+The 30 s are there for translated flows, which cannot move. Any other now leaves a border with no daemon, if the best border's provider works.
+`ipv6-leaves-a-border-that-pauses-as-its-provider-fails` failed on 25 seeds of 60, and `border-pauses-as-its-provider-fails` on 6. Neither fails now.
+
+## A SYN that nobody answered named an exit
+
+With one border, a hint counted as confirmed from its SYN on, which spares each connection a wrapped packet. A phone sent SYNs to a dead provider, opened that connection beyond a split, and came back (seed 9105457).
+The first border's denial then passed for the exit's, and reset a connection that was owed 30 s. The hint is now confirmed by the segment that follows the SYN, if that comes within 2 s.
+`unanswered-syn-names-no-exit` failed on 11 seeds of 20, and now on none of 100. Confirming at the SYN-ACK was not tried, since a phone that has just left never gets that.
+
+## A restarting border was blamed for another's death
+
+Probes of a border with no daemon go by the best border. When that one died they fell silent, and the restarting border, which had never been out of reach, was taken to have lost its uplink. So its calls moved at once (seed 9107817).
+A kernel that has answered had a way out, so its later silence is now unexplained, and a flow with a hint waits. `call-stays-at-a-restarting-border-as-another-dies` failed on 14 seeds of 100, and now on none.
+
+## A reset that was the lab's
+
+In seed 9111379 a stale hint ended an upload that had gone on elsewhere. The lab's phone answered the prod with sequence number 0, so the router saw no progress. It now sends its next number, as real stacks do.

@@ -60,3 +60,11 @@ And IPv6 of 1,280 bytes went bare on a link with no room for the wrapping. The n
 At the switch from 0.5.1, one wrapped IPv6 flow in 256 has a label that looks like a tag. It is named wrongly until its phone sends by a new router, which matters only while its border is unsure.
 
 **Tests.** `test_next_holder.py`, and those of next holders, of the winner and of the unheard renewal in `test_tracking.py`.
+
+## The rule in 0.6
+
+A border forgets a phone's connections when its address passes to another phone, or when it has no lease and they have
+been idle for two hours. While it cannot be sure who has the address, it names each flow's phone in its answers, and the
+router that would deliver one to any other drops it. That is so once the lease that it knows has run out, and
+whenever its daemon is stopped. So a phone that has renewed beyond a split goes on, and a next holder needs no daemon. With one
+border, that holder's first answer is lost, and its packets are then wrapped to name it. Phones' IPv6 leaves with no flow label.

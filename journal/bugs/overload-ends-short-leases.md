@@ -90,4 +90,4 @@ If the router dies first, and the claim proves to be over, the phone is on credi
 
 A second reader (a model) showed that the rule of two disks ended every lease in a fragment of two with one hung disk, which breaks `address_kept`.
 With no third router in reach, the stand-in's disk is now enough again, as a lone router's own is (`renewals-in-a-pair-with-a-hung-disk`).
-Where there are more routers and only one disk works, renewals still wait. That is a known issue, and the lab's check of answers does not see it.
+Where there are more routers and only one disk works, renewals still waited. [One rule](one-disk-renews-nothing.md) has since replaced both cases.

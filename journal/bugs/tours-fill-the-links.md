@@ -1,6 +1,6 @@
 # Tours filled the links
 
-Two workloads lost phones' way out for seconds, by the same means: a new flow's first datagram went much further than it needed to, and so did each retry.
+Three workloads lost phones' way out for seconds, by the same means: a new flow's first datagram went much further than it needed to, and so did each retry.
 All runs are of the simulator, one each, and count breaks of `roam_reached`.
 
 ## After a storm's cut
@@ -22,6 +22,24 @@ The two narrowings were not measured apart. To ask the last router would be exac
 **What is left.** A phone that has roamed far across the cut waits until its router learns that its old border is gone. That took 3 to 5 s at 20 hops from the cut.
 
 **Work.** Each change of any border made every router plan anew for every phone, and read all its hints. It now does so for the phones that list that border, or for all if its best border has changed. The gain was not measured.
+
+## When a crowd's border dies
+
+**Found by** the release's benchmark: a valid full-size `storm` (seed 60301) broke the promise 11,863 times. The border that is three hops from its terminal dies 0.26 s after the cut.
+
+**Cause.** Every phone there lists that border, so each roam in the next 10 s is doubtful. Five borders are within the doubt's reach, and the tours lose 16 MB at the links' paces. Each retry tours again.
+
+These are simulated seconds 22 to 34, at 215cf77f.
+
+| Rule | Breaks | p99 over every roam |
+|---|---|---|
+| As built | 6,911 | 3.2 s |
+| A doubt adds one border at most, which is wrong | 4,758 | 3.0 s |
+| A doubt allows for a walk of one hop, and not three | 3,908 | 1.8 s |
+| A doubt adds no border, which is wrong | 64 | 1.0 s |
+
+**It is still open.** No narrower doubt is enough, since one more stop already fills the links. The next router must know which border the last one took. A handover's answer could say so, and would leave a doubt only where that router is dead. That was not built.
+The death of the nearest border showed nothing in nine ferries of 150 and 250 routers.
 
 ## After a burst of far roams
 

@@ -5,6 +5,11 @@
 namespace tidemesh::lab {
 namespace {
 
+Duration length_of(const Inquiry& inquiry, const Sight& ack) {
+  const bool told_less = inquiry.ledger.firm(ack) && inquiry.ledger.stood_in_for(ack);
+  return told_less ? inquiry.scenario.lease : Seconds(ack.lease_s);
+}
+
 // When the claim runs out, if its routers run all the while.
 Duration lapse_of(const Inquiry& inquiry, const Bid& bid) {
   const Sight& sight = *bid.sight;
@@ -12,7 +17,7 @@ Duration lapse_of(const Inquiry& inquiry, const Bid& bid) {
       inquiry.timeline.running_from(sight.router, bid.t) + inquiry.timeline.serve_limit(bid.t);
   // A router that was slow to save a claim allows as long again for the next try.
   const Duration slow = sight.t - bid.t > 2s ? sight.t - bid.t : 0s;
-  Duration lapse = bid.heard() ? sight.t + Seconds(sight.lease_s) + slow : asked + inquiry.scenario.lease;
+  Duration lapse = bid.heard() ? sight.t + length_of(inquiry, sight) + slow : asked + inquiry.scenario.lease;
   if (!inquiry.scenario.ipv6) return lapse;
   // IPv6 has no renewal, so neighbour discovery stands for one, whenever the phone is there to answer it.
   for (const Use& use : inquiry.ledger.uses(sight.phone)) {
@@ -27,7 +32,7 @@ Duration lapse_of(const Inquiry& inquiry, const Bid& bid) {
 Duration revived_until(const Inquiry& inquiry, const Bid& bid, Duration t) {
   const Timeline& timeline = inquiry.timeline;
   const Duration length =
-      bid.heard() && !inquiry.scenario.ipv6 ? Seconds(bid.sight->lease_s) : inquiry.scenario.lease;
+      bid.heard() && !inquiry.scenario.ipv6 ? length_of(inquiry, *bid.sight) : inquiry.scenario.lease;
   Duration until = kLongAgo;
   for (const Step* start : timeline.starts(bid.t, t)) {
     if (start->disk == Disk::empty || (start->disk == Disk::old && bid.t >= 0s)) continue;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "checks/claims.hpp"
+
 namespace tidemesh::lab {
 namespace {
 
@@ -129,10 +131,14 @@ Duration Inquiry::answer_due(const Sight& request, Duration limit) const {
   const auto stands_in = [&](const Truth::Edge& edge) {
     return saves(edge) && timeline.usable_throughout(edge.link, request.t, due);
   };
-  const bool renews = winner(request.router, request.address, request.t) == request.phone &&
-                      ledger.use_at(request.phone, due) != nullptr;
+  const auto renews = [&](Duration t) {
+    const Hold* hold = ledger.hold_at(request.phone, t);
+    return hold != nullptr && hold->address == request.address && knows(*this, request.router, *hold, t) &&
+           (!may_lose(*this, *hold, request.router, t) ||
+            winner(request.router, hold->address, t) == hold->phone);
+  };
   const bool can_save = own_disk ? std::ranges::none_of(edges, usable) || std::ranges::any_of(edges, saves)
-                                 : renews && std::ranges::any_of(edges, stands_in);
+                                 : std::ranges::any_of(edges, stands_in) && renews(request.t) && renews(due);
   return can_save ? due : kForever;
 }
 

@@ -50,13 +50,35 @@ Ledger::Ledger(const Scenario& scenario, const Record& record)
   }
 }
 
+bool Ledger::stood_in_for(const Sight& ack) const {
+  if (ack.t - ack.asked < 1s) return false;
+  bool faulty = false;
+  for (const Step& step : scenario_.steps) {
+    if (step.verb == Verb::disk && step.t <= ack.t && std::ranges::count(step.routers, ack.router) > 0)
+      faulty = step.disk != Disk::ok || (faulty && step.t > ack.asked);
+  }
+  return faulty;
+}
+
 // A reconnection that waits for a disk is told only time that is saved: what a firm ACK had left, or a
-// stopgap if a start or a failed disk has put that in doubt. No tentative grant is so short.
+// stopgap if a start or a failed disk has put that in doubt. No tentative grant is so short. A firm claim
+// that only a stand-in has saved is told for as long as a tentative one, so the router's word must show it.
 void Ledger::find_still_firm(const Hold& hold, const Record& record) {
-  for (size_t i = 1; i < hold.acks.size(); ++i) {
+  for (size_t i = 0; i < hold.acks.size(); ++i) {
     const Sight& ack = *hold.acks[i];
+    const auto wrote = [&](bool firm) {
+      return std::ranges::any_of(record.table_events, [&](const TableEvent& event) {
+        return event.kind == EventKind::lease && event.firm == firm && !event.recalled &&
+               event.router == ack.router && event.address == ack.address &&
+               event.phone == identity(ack.phone) && ack.asked <= event.t && event.t <= ack.t;
+      });
+    };
+    const bool was_firm = i > 0 && firm(*hold.acks[i - 1]);
+    if (Seconds(ack.lease_s) == tentative_ && stood_in_for(ack) &&
+        (wrote(true) || (was_firm && !wrote(false))))
+      still_firm_.insert(&ack);
     if (ack.asking != Asking::reboot || ack.t - ack.asked < 1s || Seconds(ack.lease_s) >= tentative_ / 2 ||
-        !firm(*hold.acks[i - 1]))
+        !was_firm)
       continue;
     const std::span earlier(hold.acks.data(), i);
     const auto had_left = [&](const Sight* old) {
@@ -64,7 +86,7 @@ void Ledger::find_still_firm(const Hold& hold, const Record& record) {
       return firm(*old) && expiry_of(*old) - kRounded <= lapses &&
              expiry_of(ack) <= old->t + Seconds(old->lease_s) + kRounded;
     };
-    const Sight& whole = **std::find_if(earlier.rbegin(), earlier.rend(),
+    const Sight& whole = **std::find_if(earlier.rbegin(), std::prev(earlier.rend()),
                                         [&](const Sight* old) { return firm(*old) && !cut_short(*old); });
     const auto casts_doubt = [&](const Step& step) {
       // A router whose disk has failed cannot tell whether a renewal is on a second.
@@ -74,14 +96,7 @@ void Ledger::find_still_firm(const Hold& hold, const Record& record) {
     };
     const bool stopgap =
         Seconds(ack.lease_s) <= kStopgap && std::ranges::any_of(scenario_.steps, casts_doubt);
-    const auto demotes = [&](const TableEvent& event) {
-      return event.kind == EventKind::lease && !event.firm && !event.recalled && event.router == ack.router &&
-             event.address == ack.address && event.phone == identity(ack.phone) && ack.asked <= event.t &&
-             event.t <= ack.t;
-    };
-    if ((stopgap || std::ranges::any_of(earlier, had_left)) &&
-        std::ranges::none_of(record.table_events, demotes))
-      still_firm_.insert(&ack);
+    if ((stopgap || std::ranges::any_of(earlier, had_left)) && !wrote(false)) still_firm_.insert(&ack);
   }
 }
 

@@ -83,6 +83,9 @@ class Ledger {
   bool firm(const Sight& ack) const { return Seconds(ack.lease_s) > tentative_ || cut_short(ack); }
   // It is of a firm lease, though no longer than a tentative one.
   bool cut_short(const Sight& ack) const { return still_firm_.contains(&ack); }
+  // Its router's own disk was faulty, and the ACK came late. So the claim may be longer than the phone was
+  // told.
+  bool stood_in_for(const Sight& ack) const;
 
  private:
   struct Phone {

@@ -4,7 +4,7 @@
 
 #include "world/record.hpp"
 
-// Checks that leases outlive a real loss of power (docs/several-machines.md).
+// Checks that leases outlive a real loss of power (docs/procs-engine.md).
 namespace tidemesh::lab::procs {
 
 // The district with no phone present and nothing happening, so that its routers have only their disks to

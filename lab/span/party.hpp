@@ -17,7 +17,7 @@ struct Share {
   Span span;
 };
 
-// This machine, as one of several that run a district (docs/several-machines.md).
+// This machine, as one of several that run a district (docs/procs-engine.md).
 class Party {
  public:
   // Throws BadInput if the addresses are bad, or its own cannot be had.

@@ -118,7 +118,12 @@ void Downloads::run() {
       for (const Buffer& segment : real->take()) put(task, segment);
       task.look_at = now() + Socket::kLook;
     }
-    if (task.receiver.ack_due <= now()) send(task, task.receiver.acknowledge(now()));
+    if (task.receiver.ack_due <= now()) {
+      tcp::Segment ack = task.receiver.acknowledge(now());
+      // From an answer to a prod, a router learns how far an upload has come.
+      if (task.sender) ack.seq = task.sender->next();
+      send(task, ack);
+    }
     if (!task.sender || task.state != State::open) continue;
     for (const tcp::Segment& segment : task.sender->poll(now()))
       send(task, segment, tcp::segment_bytes(plan_.over_ipv6(task.download)));

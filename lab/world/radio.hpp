@@ -20,11 +20,17 @@ class Radio {
   void log_use();
 
  private:
+  struct Crossing {
+    Time at;
+    uint16_t version = 0;  // of its stamp
+    bool repeated = false;
+  };
+
   Site& site_;
   std::optional<Transmitter> links_;  // unless the Air has them
   // When each probe last came over each link. One is forgotten after one to two turns.
-  boost::unordered_flat_map<uint64_t, Time> crossings_;
-  boost::unordered_flat_map<uint64_t, Time> older_crossings_;
+  boost::unordered_flat_map<uint64_t, Crossing> crossings_;
+  boost::unordered_flat_map<uint64_t, Crossing> older_crossings_;
   Time turn_at_;
   std::map<Ipv4, size_t> loops_;  // the latest for each address, in the shard's log
 };

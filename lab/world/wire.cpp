@@ -120,7 +120,9 @@ std::optional<Packet> parse_packet(Bytes frame) {
     packet.detour = ip.subspan(option + kFraming, kDetourOption - kFraming);
     option += kDetourOption;
   }
-  if (header > option) packet.wrapping = ip.first(header).subspan(option + kFraming);
+  if (header <= option) return packet;
+  packet.wrapping = ip.first(header).subspan(option + kFraming);
+  packet.tag = load_big_u16(&ip[packet.v6 ? 2 : option + 2]);
   return packet;
 }
 

@@ -31,8 +31,9 @@ struct Packet {
   uint8_t ttl = 64;
   uint8_t traffic_class = 0;
   Bytes payload;
-  Bytes detour;    // what follows the framing of a detour's option, which comes before the next
-  Bytes wrapping;  // what follows the framing of the routers' own option, if it has one
+  Bytes detour;      // what follows the framing of a detour's option, which comes before the next
+  Bytes wrapping;    // what follows the framing of the routers' own option, if it has one
+  uint16_t tag = 0;  // that goes with the wrapping: a stamp's version, or a phone's name
 
   // IPv6 that never leaves its link, as all routing traffic is.
   bool link_scoped() const { return v6 && (destination6.bytes[0] == 0xfe || destination6.bytes[0] == 0xff); }

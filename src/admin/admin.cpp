@@ -22,6 +22,7 @@ Admin::Admin(Context& context, babel::Speaker& speaker, mesh::Mesh& mesh, mesh::
              }),
       records(context),
       replicator(context, mesh, channels_, records),
+      second_copy(context, mesh, channels_, records, replicator),
       border(context, speaker, standings, known_borders),
       switchover(
           context, records, [this] { return views.status(); },
@@ -41,6 +42,7 @@ void Admin::poll() {
   switchover.poll();
   membership.poll();
   replicator.poll();
+  second_copy.poll();
   proven_spreader.poll(true);
   // Together they would take twice the share of a link.
   spreader.poll(!proven_spreader.fetching());

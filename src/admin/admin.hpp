@@ -4,6 +4,7 @@
 #include "admin/management.hpp"
 #include "admin/membership.hpp"
 #include "admin/replicator.hpp"
+#include "admin/second_copy.hpp"
 #include "admin/spreader.hpp"
 #include "admin/survey.hpp"
 #include "admin/switchover.hpp"
@@ -11,7 +12,7 @@
 
 namespace tidemesh::admin {
 
-// What lets an operator run the district from any one router. docs/admin.md describes its messages.
+// What lets an operator run the district from any one router. docs/records.md describes its messages.
 class Admin final : Channels::Listener {
  public:
   // How to ask the rest of the router, which happens only for an operator's question or history.
@@ -89,6 +90,7 @@ class Admin final : Channels::Listener {
   Tracer tracer;
   records::RecordSet records;
   Replicator replicator;
+  SecondCopy second_copy;
   Border border;
   Switchover switchover;
   Spreader spreader;

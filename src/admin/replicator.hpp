@@ -104,6 +104,8 @@ class Replicator final : records::RecordSet::Watcher {
 
   // Sends a record along the route to a router that is waiting for it, ahead of the other news.
   void rush(const records::Name& name, Rush way);
+  // The news that is being gathered goes at the next poll.
+  void hurry() { news_due_ = context_.now; }
   // A neighbour may have records that this router lacks.
   bool catching_up() const;
   // For a router that has just started, in a district with an operator's key: no neighbour has yet given it

@@ -562,23 +562,23 @@ bool Neighbours::has_room(const Chunks& queue) {
   return queue.size() < kMaxQueuedChunks;
 }
 
-Chunks* Neighbours::queue_for(NeighbourId id, size_t bytes) {
+Chunks* Neighbours::queue_for(NeighbourId id) {
   Neighbour* neighbour = stir(id);
-  if (!neighbour) return nullptr;
-  // Bulk is paced by the link's loss.
-  Time& eager_until = neighbour->interface->eager_until;
-  if (bytes > kMaxMessage / 2) eager_until = std::max(eager_until, context_.now + 1s);
-  return has_room(neighbour->queue) ? &neighbour->queue : nullptr;
+  return neighbour && has_room(neighbour->queue) ? &neighbour->queue : nullptr;
+}
+
+void Neighbours::measure_closely(NeighbourId id) {
+  if (const Neighbour* neighbour = find(id))
+    neighbour->interface->eager_until = std::max(neighbour->interface->eager_until, context_.now + 1s);
 }
 
 void Neighbours::send(NeighbourId id, Bytes chunk) {
-  if (Chunks* queue = queue_for(id, chunk.size())) queue->add([&](Writer& out) { out.put(chunk); });
+  if (Chunks* queue = queue_for(id)) queue->add([&](Writer& out) { out.put(chunk); });
 }
 
 void Neighbours::send_message(NeighbourId id, Bytes message) {
   assert(message.size() <= kMaxMessage);
-  if (Chunks* queue = queue_for(id, message.size()))
-    queue->add([&](Writer& out) { write_message(out, message); });
+  if (Chunks* queue = queue_for(id)) queue->add([&](Writer& out) { write_message(out, message); });
 }
 
 void Neighbours::multicast(Bytes message, Urgency urgency) {

@@ -76,6 +76,7 @@ class Neighbours {
   bool confirm(NeighbourId id);
   void doubt_long_frames(NeighbourId id);
   void on_carried(NeighbourId id);
+  void measure_closely(NeighbourId id);
   void on_unanswered(const NextHop& to, bool stopped);
   // Until this time, every Hello comes with a retraction of all routes.
   Time retracting_until() const { return retracting_until_; }
@@ -128,7 +129,7 @@ class Neighbours {
   void forget_if(const std::function<bool(const Neighbour&)>& unwanted);
   void publish(Neighbour& neighbour);
   bool has_room(const Chunks& queue);
-  Chunks* queue_for(NeighbourId id, size_t bytes);
+  Chunks* queue_for(NeighbourId id);
   Neighbour* stir(NeighbourId id);
   void keep_house();
   Identity identity(const Interface& interface) const;

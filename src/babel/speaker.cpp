@@ -129,6 +129,8 @@ void Speaker::doubt_long_frames(NeighbourId neighbour) { parts_->neighbours.doub
 
 void Speaker::on_carried(NeighbourId neighbour) { parts_->neighbours.on_carried(neighbour); }
 
+void Speaker::measure_closely(NeighbourId neighbour) { parts_->neighbours.measure_closely(neighbour); }
+
 Airtime& Speaker::airtime(NeighbourId neighbour) const {
   return parts_->neighbours.find(neighbour)->interface->airtime;
 }

@@ -95,6 +95,8 @@ class Speaker {
   void doubt_long_frames(NeighbourId neighbour);
   // Phones' packets have gone to the neighbour. The link becomes dear if it turns out to lose their longest.
   void on_carried(NeighbourId neighbour);
+  // Doubles the Hellos for a second, so that a change in the link's loss shows sooner.
+  void measure_closely(NeighbourId neighbour);
   // The budget of the radio that reaches a neighbour, which must be up.
   Airtime& airtime(NeighbourId neighbour) const;
   // A router has just begun to be heard, and its link is not up yet.

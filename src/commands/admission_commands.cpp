@@ -139,7 +139,10 @@ Reply AdmissionCommands::admit(const Visitor& visitor, Seconds length) {
     if (followed_.size() < kMostFollowed) followed_[*visitor.address] = {visitor.phone, os::now()};
   }
   return confirmation(files_.disk(), one_object({{"phone", visitor.phone}, {"remaining_s", length.count()}}),
-                      files_.save_expiring());
+                      files_.save_expiring(),
+                      admin.second_copy.of_admission(
+                          records::admission_of(visitor.phone),
+                          visitor.address ? admin.views.anchor_of(*visitor.address) : std::nullopt));
 }
 
 // RFC 8908 §5.

@@ -83,7 +83,9 @@ void RecordFiles::poll_expiring() {
 os::Disk::Receipt RecordFiles::save_expiring() {
   const bool unwritten = expiring_->has_unwritten();
   if (unwritten) expiring_->hurry();
-  return [this, awaited = writes_begun_ + (unwritten ? 1 : 0)] { return writes_done_ >= awaited; };
+  return [this, awaited = writes_begun_ + (unwritten ? 1 : 0)] {
+    return (write_ && write_() ? writes_begun_ : writes_done_) >= awaited;
+  };
 }
 
 }  // namespace tidemesh::shell

@@ -2,6 +2,7 @@
 
 #include "history/wall_time.hpp"
 #include "linux/io/faults.hpp"
+#include "linux/io/text.hpp"
 #include "records/members.hpp"
 #include "records/signing.hpp"
 
@@ -63,7 +64,9 @@ std::vector<records::SingleSetting> singles_to_set(const Json& request) {
   if (pattern.empty() || pattern.find_first_of("\t\n[") != std::string::npos || pattern.size() > kLongestName)
     throw std::invalid_argument("--on takes a router's name, in which * and ? are wildcards");
   std::map<std::string, records::SingleSetting> by_key;
-  for (const std::string& word : request.at("settings").get<std::vector<std::string>>()) {
+  for (std::string word : request.at("settings").get<std::vector<std::string>>()) {
+    if (const size_t sign = word.find('='); sign != std::string::npos)
+      word = fmt::format("{}={}", os::trim(word.substr(0, sign)), os::trim(word.substr(sign + 1)));
     std::optional<records::SingleSetting> single =
         records::SingleSetting::of_text({}, fmt::format("{}\t{}", pattern, word));
     // Text needs no quotes, which the shell would take off.

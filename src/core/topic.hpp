@@ -81,6 +81,8 @@ enum class Topic : uint8_t {
   record_wanted,
   record_offer,
   record_choice,
+  record_keep,
+  record_kept,
   bundle_offer = 120,
   bundle_want,
   bundle_piece,

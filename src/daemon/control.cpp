@@ -177,7 +177,7 @@ Reply Control::monitor(const Json& request) {
   const StatusView status = source_.router->status();
   monitor->lines =
       line_of({{"monitoring", true}, {"t", seconds(os::now())}, {"id", status.id}, {"ready", status.ready}});
-  std::erase_if(monitors_, [](const std::weak_ptr<Monitor>& old) { return old.expired(); });
+  forget_closed_monitors();
   monitors_.push_back(monitor);
   return {[monitor](std::string& out) {
             out = std::exchange(monitor->lines, {});
@@ -187,14 +187,17 @@ Reply Control::monitor(const Json& request) {
           true};
 }
 
+void Control::forget_closed_monitors() {
+  std::erase_if(monitors_, [](const std::shared_ptr<Monitor>& monitor) { return monitor.use_count() == 1; });
+}
+
 void Control::publish(const Event& event) {
   // A router reports some things while it is being made, before it takes commands.
   if (source_.commands != nullptr) source_.commands->on_event(event);
   const bool sampled = event.kind >= EventKind::lease && event.kind <= EventKind::location;
   bool crowded = false;
-  for (const std::weak_ptr<Monitor>& each : monitors_) {
-    const std::shared_ptr<Monitor> monitor = each.lock();
-    if (!monitor || (monitor->kinds & bit_of(event.kind)) == 0) continue;
+  for (const std::shared_ptr<Monitor>& monitor : monitors_) {
+    if ((monitor->kinds & bit_of(event.kind)) == 0) continue;
     if (sampled && event.address.value % monitor->sample != 0) continue;
     const Time now = os::now();
     send_at_ = std::min(send_at_, now + (sampled ? monitor->wait : std::min(monitor->wait, kEventsWait)));
@@ -225,9 +228,8 @@ void Control::write_events(Monitor& monitor) const {
 
 void Control::send_events() {
   send_at_ = kNever;
-  for (const std::weak_ptr<Monitor>& each : monitors_) {
-    if (const std::shared_ptr<Monitor> monitor = each.lock()) write_events(*monitor);
-  }
+  forget_closed_monitors();
+  for (const std::shared_ptr<Monitor>& monitor : monitors_) write_events(*monitor);
   socket_.wake();
 }
 

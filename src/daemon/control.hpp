@@ -44,6 +44,7 @@ class Control {
   Reply find(const Json& request);
   Reply all_leases(uint32_t sample);
   Reply monitor(const Json& request);
+  void forget_closed_monitors();
   void write_events(Monitor& monitor) const;
   void send_events();
   std::string metrics() const;
@@ -53,7 +54,7 @@ class Control {
   const Config& config_;
   const JsonText::Names names_;
   Source source_;
-  std::vector<std::weak_ptr<Monitor>> monitors_;
+  std::vector<std::shared_ptr<Monitor>> monitors_;  // each shared with its client, until that goes
   Time send_at_ = kNever;
   os::StreamServer socket_;
   std::list<os::StreamServer> http_;

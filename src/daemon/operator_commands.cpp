@@ -95,6 +95,9 @@ OperatorCommands::OperatorCommands(const Config& config, const Hold& hold, Route
     os::log("neighbour {} is {}", to_string(met.id), met.name);
   };
   admin().survey.inquiries.answer = std::bind_front(&OperatorCommands::answer_to, this);
+  admin().second_copy.save = [this](bool lasting) {
+    return lasting ? record_files_.save_lasting() : record_files_.save_expiring();
+  };
   admin().membership.on_unspread = report_unspread;
   if (const std::vector<std::string> spent = spent_labels(config.state_dir); !spent.empty()) {
     completed_switch_ = os::read_text_if_there(config.state_dir + kCompletedSwitch);
@@ -149,7 +152,8 @@ Time OperatorCommands::poll() {
 }
 
 Reply OperatorCommands::once_saved(Answer answer) {
-  return confirmation(disk_, std::move(answer), record_files_.save_lasting());
+  return confirmation(disk_, std::move(answer), record_files_.save_lasting(),
+                      admin().second_copy.of_lasting());
 }
 
 void OperatorCommands::add_to_status(Json& status) {
@@ -216,7 +220,8 @@ std::optional<Reply> OperatorCommands::on_request(const std::string& command, co
   if (command == "history") return history(request);
   if (command == "forget")
     return confirmation(disk_, once(std::string(kEnd)),
-                        roster_.forget(request.value("what", ""), config_.settings.name));
+                        roster_.forget(request.value("what", ""), config_.settings.name),
+                        [] { return true; });
   if (command == "switch") return switch_all(request);
   if (command == "bans") return Reply{list_bans()};
   if (command == "ban") return ban(request);
@@ -473,7 +478,9 @@ Reply OperatorCommands::switch_all(const Json& request) {
   consult_wall_clock(admin().records);
   return order_switch(request, router_, roster_, [this] {
     poll();
-    return record_files_.save_lasting();
+    return [saved = record_files_.save_lasting(), copied = admin().second_copy.of_lasting()] {
+      return saved() && copied();
+    };
   });
 }
 

@@ -246,7 +246,7 @@ Stops Lists::stops_for(Ipv4 address, Guest& guest, bool v4) {
   std::vector<ExitId> starting;
   if (guest.blind_until > context_.now && outlook_.translated(v4) && !outlook_.alone()) {
     for (const auto& [exit, saved] : borders_.remembered()) {
-      if (!borders_.serves(exit, v4) || !outlook_.live(exit, v4)) starting.push_back(exit);
+      if (!outlook_.keeps_flows(exit, v4)) starting.push_back(exit);
     }
   }
   if (stops.borders.empty() && !starting.empty()) add_stop(stops, starting.front());
@@ -265,7 +265,7 @@ Stops Lists::stops_for(Ipv4 address, Guest& guest, bool v4) {
   if (starting.empty() && (guest.doubt.until <= context_.now || !unattended.empty())) return stops;
   std::vector<std::pair<uint32_t, ExitId>> nearest;
   for (const mesh::Borders::Entry& entry : borders_.all()) {
-    if (borders_.serves(entry.exit, v4) && outlook_.live(entry.exit, v4))
+    if (outlook_.keeps_flows(entry.exit, v4))
       nearest.emplace_back(mesh_.metric(entry.anchor.value()), entry.exit);
   }
   std::ranges::sort(nearest);

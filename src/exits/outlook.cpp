@@ -24,7 +24,14 @@ bool Outlook::live(ExitId exit, bool v4) {
   const auto found = known_.find(exit);
   if (found == known_.end()) return false;
   Known& known = found->second;
-  if (borders_.serves(exit, v4)) return known.fitness.at(v4 ? 1 : 0) != Fitness::none;
+  if (borders_.serves(exit, v4)) {
+    // Its routes may be about to go, and new flows would then wait for the probes' verdict.
+    if (known.sought && known.probing.due() == kNever) probe_after(exit, 0s);
+    return keeps_flows(exit, v4);
+  }
+  // Its kernel cannot tell that its provider has died, and an untranslated flow loses nothing by moving.
+  const std::optional<ExitId> other = borders_.best(v4);
+  if (!translated(v4) && other && borders_.find(*other)->upstream.of(v4) == Upstream::working) return false;
   // One that says that it is down in both families may only be starting.
   const Upstreams& said = borders_.find(exit)->upstream;
   const bool has_said_so =
@@ -43,7 +50,7 @@ Outlook::Fitness Outlook::fitness(ExitId exit, bool v4) const {
 
 Time Outlook::awaited_until(ExitId exit, bool v4) {
   const Time stopped = stopped_at(exit);
-  const bool unexplained = stopped != kNever && (known_.at(exit).vanished || live(exit, v4));
+  const bool unexplained = stopped != kNever && (known_.at(exit).unexplained || live(exit, v4));
   // An untranslated flow loses nothing by moving.
   return unexplained && translated(v4) ? stopped + kLongestFalseLoss : Time::min();
 }
@@ -70,15 +77,17 @@ Time Outlook::forgot_at(ExitId exit) const {
 void Outlook::probe(ExitId exit, Time due) {
   poll();
   Known& known = known_.at(exit);
-  if (known.probing.due() != kNever) return;
+  if (known.probing.due() != kNever || (known.stopped == kNever && !known.sought)) return;
   if (known.unanswered == kMostUnanswered || known.stopped <= context_.now - kLongestWithoutDaemon) {
+    if (known.stopped == kNever) return;
     known.silent = std::min(known.silent, context_.now);
     return on_change(std::vector{exit});
   }
   for (; due <= context_.now && known.unanswered < kMostUnanswered && !context_.restarting;
        due += kProbeEvery) {
     ++known.unanswered;
-    tables_.probe(exit, borders_.best(true));
+    // While it is only sought, the best border may be about to go too.
+    tables_.probe(exit, known.stopped != kNever ? borders_.best(true) : std::nullopt);
   }
   probe_after(exit, kProbeEvery);
 }
@@ -91,11 +100,28 @@ void Outlook::probe_after(ExitId exit, Duration delay) {
 void Outlook::poll() {
   for (const ExitId exit : tables_.take_answers_to_probes()) {
     const auto found = known_.find(exit);
-    if (found == known_.end() || found->second.stopped == kNever) continue;
+    if (found == known_.end() || (found->second.stopped == kNever && !found->second.sought)) continue;
     probe_after(exit, kRestAfterAnswer);
     found->second.unanswered = 0;
+    // Later probes may fail only because the border that they go by has.
+    found->second.unexplained = found->second.stopped != kNever;
     if (std::exchange(found->second.silent, kNever) != kNever) on_change(std::vector{exit});
   }
+  if (hail_revision_ != borders_.hail_revision()) follow_hails();
+}
+
+void Outlook::follow_hails() {
+  hail_revision_ = borders_.hail_revision();
+  std::vector<ExitId> newly_sought;
+  for (auto& [exit, known] : known_) {
+    if (std::exchange(known.sought, borders_.sought(known.entry)) == known.sought) continue;
+    if (known.sought) {
+      newly_sought.push_back(exit);
+    } else if (known.stopped == kNever) {
+      known.end_probes();
+    }
+  }
+  if (!newly_sought.empty()) on_change(std::move(newly_sought));
 }
 
 // A mere doubt moves no translated flow away, and brings none back. Any other loses nothing by leaving.
@@ -128,12 +154,11 @@ void Outlook::on_borders_changed() {
     }
     if (known.serves == std::array{false, false}) {
       known.stopped = std::min({known.stopped, entry.lost, now});
-      known.vanished = known.vanished || !entry.anchor;
+      known.unexplained = known.unexplained || !entry.anchor;
     } else {
       known.stopped = known.silent = kNever;
-      known.unanswered = 0;
-      known.vanished = false;
-      known.probing.cancel();
+      known.unexplained = false;
+      if (!known.sought) known.end_probes();
     }
     if (is_new || before != std::pair(known.fitness, known.serves) || known.entry != entry)
       changed.push_back(entry.exit);

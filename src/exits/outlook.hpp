@@ -13,7 +13,7 @@ class Outlook {
 
   const mesh::Borders& borders() const { return borders_; }
   // Packets may be sent to it. One whose daemon is restarting or paused still is, while its kernel answers
-  // probes. To ask about such a border begins those.
+  // probes. To ask about such a border begins those, as does asking about one that a hail has not found.
   bool live(ExitId exit, bool v4);
   // Its daemon says that it is fit for the flows that it has.
   bool keeps_flows(ExitId exit, bool v4) const { return fitness(exit, v4) != Fitness::none; }
@@ -53,16 +53,23 @@ class Outlook {
     uint16_t epoch = 0;
     Time changed = Time::min();  // its fitness
     Time forgot = Time::min();
-    Time stopped = kNever;  // since when it has served neither family
-    bool vanished = false;  // it has been out of reach since then
+    Time stopped = kNever;     // since when it has served neither family
+    bool unexplained = false;  // since then it has been out of reach, or its kernel has had a way out
     unsigned unanswered = 0;
     Time silent = kNever;  // since when its kernel is taken to have stopped too
     Timer probing;
+    bool sought = false;  // as Borders::sought() last said
+
+    void end_probes() {
+      unanswered = 0;
+      probing.cancel();
+    }
   };
 
   Fitness fitness(ExitId exit, bool v4) const;
   Fitness fitness_of(const mesh::Borders::Entry& entry, bool v4, bool has_flows) const;
   void on_borders_changed();
+  void follow_hails();
   void probe(ExitId exit, Time due);
   void probe_after(ExitId exit, Duration delay);
 
@@ -74,6 +81,7 @@ class Outlook {
   std::tuple<std::optional<ExitId>, std::optional<ExitId>, bool, bool> common_;
   Time changed_at_ = Time::min();
   Time lost_at_;
+  uint32_t hail_revision_ = 0;
   bool several_ = false;
   bool translated_ = true;
 };

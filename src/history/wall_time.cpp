@@ -43,6 +43,7 @@ std::string to_text(WallTime time) {
 
 std::optional<WallTime> parse_wall_time(std::string_view text) {
   std::string tidy(os::trim(text));
+  if (tidy.ends_with("UTC") || tidy.ends_with("GMT")) tidy.replace(tidy.size() - 3, 3, 1, 'Z');
   for (char& c : tidy) c = c == 'T' || c == 't' ? ' ' : c;
   std::tm parts{.tm_isdst = -1};
   const char* rest = strptime(tidy.c_str(), "%Y-%m-%d %H:%M", &parts);

@@ -12,6 +12,8 @@ constexpr size_t kCandidates = 8;
 constexpr Duration kLinkWait = 900ms;
 // A phone that reconnects gives its lease up after 5 s.
 constexpr Duration kSlowDisk = 1s;
+// From the start of a save. A renewal that is on a stand-in's disk waits no longer for a second.
+constexpr Duration kSecondDisk = 2 * kSlowDisk;
 constexpr Duration kLongestWait = 4s;
 
 }  // namespace
@@ -26,7 +28,7 @@ void Witness::on_neighbour_up(babel::NeighbourId neighbour, RouterId id) {
 
 uint32_t Witness::open(const Claim& record, Done done) {
   // There are more searches than exchanges, so the oldest has most likely been abandoned.
-  if (searches_.size() == kMaxSearches) finish(searches_.begin()->first, false);
+  if (searches_.size() == kMaxSearches) finish(searches_.begin()->first, Saved::no);
   const uint32_t number = next_search_ += 2 * Keep::kFirstCopy;
   Search& search = searches_[number];
   search.record = record;
@@ -40,10 +42,11 @@ void Witness::find(const Claim& record, Done done) {
   if (!begun) return ask(open(record, std::move(done)));
   Search& search = searches_.at(*begun);
   search.done = std::move(done);
-  search.began = context_.now;
   search.tries = 0;
   // Only a search that has a stand-in can end at once, and the caller is not to be called back.
-  search.stand_in ? context_.after(search.retry, 0s, [=, this] { ask(*begun); }) : ask(*begun);
+  if (search.stand_in) return context_.after(search.retry, 0s, [=, this] { ask(*begun); });
+  search.began = context_.now;
+  ask(*begun);
 }
 
 void Witness::save_anywhere(const Claim& record, Done done) {
@@ -51,17 +54,10 @@ void Witness::save_anywhere(const Claim& record, Done done) {
   Search& search = searches_.at(number);
   search.first = Search::First::saving;
   context_.after(search.retry, kSlowDisk, [=, this] { ask(number); });
-  save_here(number);
-}
-
-void Witness::save_here(uint32_t number) {
-  Search& search = searches_.at(number);
-  search.save_again = kNever;
-  store_.save(search.record, [=, this](bool saved) {
+  store_.save(record, [=, this](bool saved) {
     const auto found = searches_.find(number);
     if (found == searches_.end()) return;
-    if (!saved) found->second.save_again = context_.now + kSlowDisk;
-    if (found->second.first == Search::First::saved) return saved ? finish(number, true) : void();
+    if (found->second.first == Search::First::saved) return saved ? finish(number, Saved::yes) : void();
     found->second.first = Search::First::failed;
     saved ? on_first_copy(number) : ask(number);
   });
@@ -78,13 +74,13 @@ void Witness::on_first_copy(uint32_t number) {
   Search& search = searches_.at(number);
   search.first = Search::First::saved;
   half_done_ = number;
-  std::exchange(search.done, nullptr)(true);
+  std::exchange(search.done, nullptr)(Saved::yes);
   if (std::exchange(half_done_, std::nullopt)) searches_.erase(number);
 }
 
 // This router's own disk has the last word.
 void Witness::give_up(uint32_t number) {
-  if (searches_.at(number).first != Search::First::saving) finish(number, false);
+  if (searches_.at(number).first != Search::First::saving) finish(number, Saved::no);
 }
 
 // The backoff of tries into a dead link must not hold up a router that is now alone, or soon has a link
@@ -108,7 +104,7 @@ std::vector<Anchor> Witness::candidates(size_t tries) const {
   if (tries < 2 * adjacent.size())
     std::erase_if(found, [&](Anchor anchor) { return std::ranges::count(adjacent, anchor) == 0; });
   for (const Anchor anchor : adjacent) {
-    if (found.size() < kCandidates && std::ranges::count(found, anchor) == 0) found.push_back(anchor);
+    if (std::ranges::count(found, anchor) == 0) found.push_back(anchor);
   }
   return found;
 }
@@ -116,23 +112,16 @@ std::vector<Anchor> Witness::candidates(size_t tries) const {
 void Witness::ask(uint32_t number) {
   Search& search = searches_.at(number);
   const Duration waited = context_.now - search.began;
+  if (search.stand_in && waited >= kSecondDisk) return finish(number, Saved::by_stand_in_alone);
   if (waited >= ownership::Granter::kExchangeLife / 2 && !std::exchange(search.reported, true))
     context_.problem("no_witness", "no nearby router could save a lease, so it was not acknowledged");
   // To begin again sooner would throw away the answers that are on their way.
   if (waited >= ownership::Granter::kExchangeLife) return give_up(number);
-  if (neighbours_.empty() && waited >= kLinkWait)
-    return search.first == Search::First::saved ? finish(number, true) : give_up(number);
+  if (neighbours_.empty() && waited >= kLinkWait && !search.stand_in)
+    return search.first == Search::First::saved ? finish(number, Saved::yes) : give_up(number);
   // One at a time, since each copy costs a page of flash.
   std::vector<Anchor> nearest = candidates(search.stand_in ? SIZE_MAX : search.tries);
-  if (search.stand_in) {
-    std::erase(nearest, *search.stand_in);
-    // As for a router that is alone: there is no other to ask.
-    const auto is_stand_in = [&](const auto& each) { return mesh_.find(each.second) == search.stand_in; };
-    if (nearest.empty() && waited >= kLinkWait && std::ranges::all_of(neighbours_, is_stand_in))
-      return finish(number, true);
-    // This router's own disk may have recovered, and be the only other.
-    if (search.save_again <= context_.now) save_here(number);
-  }
+  if (search.stand_in) std::erase(nearest, *search.stand_in);
   Duration wait = kLinkWait / 8;
   if (!nearest.empty()) {
     const Anchor witness = nearest[search.tries % nearest.size()];
@@ -145,12 +134,13 @@ void Witness::ask(uint32_t number) {
     wait = std::max(wait, std::min(std::ranges::min(last_answers_) * 5 / 4, kLongestWait));
     search.asked.try_emplace(witness, context_.now);
   }
+  if (search.stand_in) wait = std::min(wait, kSecondDisk - waited);
   context_.after(search.retry, wait, [=, this] { ask(number); });
 }
 
-void Witness::finish(uint32_t number, bool kept) {
+void Witness::finish(uint32_t number, Saved saved) {
   const Done done = std::move(searches_.extract(number).mapped().done);
-  if (done) done(kept);
+  if (done) done(saved);
 }
 
 void Witness::on_message(RouterId from, const Keep& keep) {
@@ -178,7 +168,7 @@ void Witness::on_message(RouterId from, const Kept& kept) {
     search.stand_in = mesh_.find(from);
     on_first_copy(kept.search);
   } else if (!search.stand_in || search.stand_in != mesh_.find(from)) {
-    finish(kept.search, true);
+    finish(kept.search, Saved::yes);
   }
 }
 

@@ -27,7 +27,8 @@ struct Kept {
 // Gets a record on to a second router's disk, and does the same for others.
 class Witness {
  public:
-  using Done = std::function<void(bool kept)>;
+  enum class Saved : uint8_t { no, by_stand_in_alone, yes };
+  using Done = std::function<void(Saved)>;
   using Message = std::variant<Keep, Kept>;
 
   Witness(Context& context, table::Audit& audit, Store& store, mesh::Mesh& mesh)
@@ -44,7 +45,7 @@ class Witness {
   // While that calls `done`: it is another's that has the record.
   bool has_stand_in() const { return half_done_ && searches_.at(*half_done_).stand_in; }
   bool saving(Ipv4 address) const;
-  // Calls `done` later: with true when a second disk has synced the record, or when no router is left to ask.
+  // Calls `done` later: with `yes` when a second disk has synced the record, or this router has no neighbour.
   // If too many searches are open, the oldest fails now.
   void find(const Claim& record, Done done);
 
@@ -65,18 +66,16 @@ class Witness {
     // While the record is on no disk yet: how this router's own stands.
     enum class First : uint8_t { saved, saving, failed } first = First::saved;
     std::optional<Anchor> stand_in;  // it has the first copy
-    Time save_again = kNever;        // on this router's own disk, which has failed to
     Timer retry;
   };
 
   void start_again();
-  void save_here(uint32_t number);
   std::vector<Anchor> candidates(size_t tries) const;
   void ask(uint32_t number);
   void give_up(uint32_t number);
   void on_first_copy(uint32_t number);
   uint32_t open(const Claim& record, Done done);
-  void finish(uint32_t number, bool kept);
+  void finish(uint32_t number, Saved saved);
 
   Context& context_;
   table::Audit& audit_;

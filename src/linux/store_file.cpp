@@ -81,7 +81,10 @@ void StoreFile::start(Worker::Job job, bool saving) {
 
 void StoreFile::write(Bytes bytes, bool whole) {
   if (!lock_ || whole) lock_folder();
-  const auto attempt = [&] { found_ = whole ? file_.replace(bytes) : file_.append(bytes); };
+  const auto attempt = [&] {
+    if (!whole && !lease_file_may_grow(folder_, bytes.size())) fail(ENOSPC, "cannot write " + path_);
+    found_ = whole ? file_.replace(bytes) : file_.append(bytes);
+  };
   try {
     attempt();
   } catch (const std::system_error& error) {

@@ -50,16 +50,18 @@ bool Borders::runs_without_uplink(ExitId exit) const {
          });
 }
 
+// The borders beyond a cut are lost one by one, and each that was chosen meanwhile would have to be probed.
 std::optional<ExitId> Borders::choose(bool v4) const {
   const auto rank = [&](const Entry& entry) {
-    return std::pair(entry.rank(v4), -int64_t{mesh_.metric(entry.anchor.value())});
+    return std::tuple(entry.rank(v4), entry.exit == best(v4) || !sought(entry),
+                      -int64_t{mesh_.metric(entry.anchor.value())});
   };
-  const Entry* best = nullptr;
+  const Entry* chosen = nullptr;
   for (const Entry& entry : entries_) {
     if (!entry.anchor || entry.upstream.of(v4) == Upstream::down) continue;
-    if (best == nullptr || rank(entry) > rank(*best)) best = &entry;
+    if (chosen == nullptr || rank(entry) > rank(*chosen)) chosen = &entry;
   }
-  return best == nullptr ? std::nullopt : std::optional(best->exit);
+  return chosen == nullptr ? std::nullopt : std::optional(chosen->exit);
 }
 
 // After a repair this router may advertise a border as much nearer than it is, which draws the connections of

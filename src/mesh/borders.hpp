@@ -33,6 +33,9 @@ class Borders {
   // False while the exit is lost to its connections: it is out of reach, or down, or silent while another
   // works. A mere doubt loses nothing, and neither does the silence of the last way out.
   bool serves(ExitId exit, bool v4) const;
+  // It is still in reach, but a router that has lost the way to it has had no answer to a hail.
+  bool sought(const Entry& entry) const { return entry.anchor && mesh_.sought(*entry.anchor); }
+  uint32_t hail_revision() const { return mesh_.hail_revision(); }
   // In order of id, with those that have been out of reach for under ten minutes.
   const std::vector<Entry>& all() const { return entries_; }
   const Entry* find(ExitId exit) const;

@@ -37,7 +37,7 @@ void Hails::note_hail(Name& name, uint8_t number, uint8_t hops) {
   name.askers = 0;
   name.hops = hops;
   name.number = number;
-  last_used_ = context_.now;
+  note_use();
 }
 
 Time Hails::hail(Anchor anchor, bool urgent) {
@@ -81,7 +81,7 @@ bool Hails::on_answer(NeighbourId from, Anchor anchor, const Entry& answer) {
   name.answer = answer.number;
   name.lead = from;
   name.askers &= ~only(from);
-  last_used_ = context_.now;
+  note_use();
   if (within(name.hailed, kLeadLasts)) tell_answer(anchor, answer.urgent);
   return name.own;
 }
@@ -100,6 +100,21 @@ std::optional<NeighbourId> Hails::lead(Anchor anchor) const {
 
 bool Hails::silent(Anchor anchor) const {
   return anchor < names_.size() && within(names_[anchor].hailed, kLeadLasts) && !lead(anchor);
+}
+
+bool Hails::sought(Anchor anchor) const {
+  if (anchor >= names_.size()) return false;
+  const Name& name = names_[anchor];
+  return within(name.hailed, kLeadLasts) && !(within(name.answered, kEchoes) && name.answer == name.number);
+}
+
+void Hails::note_use() {
+  last_used_ = context_.now;
+  ++uses_;
+}
+
+uint32_t Hails::revision() const {
+  return !names_.empty() && context_.now < last_used_ + kLeadLasts ? uses_ : 0;
 }
 
 // The first router to answer guides the pleas for all those behind it, so theirs can wait.

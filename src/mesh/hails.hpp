@@ -32,6 +32,10 @@ class Hails {
   Time answered_at(Anchor anchor) const { return time_of(names_.at(anchor).answered); }
   // It has lately been hailed, and has not answered.
   bool silent(Anchor anchor) const;
+  // The same, though it may have answered an earlier hail.
+  bool sought(Anchor anchor) const;
+  // It changes when that may have, and is 0 while no router is sought.
+  uint32_t revision() const;
   // Passes on what this turn has brought. Needs no wake-up of its own.
   void poll();
 
@@ -60,6 +64,7 @@ class Hails {
   Time time_of(Stamp then) const;
   bool within(Stamp then, Duration span) const;
   void note_hail(Name& name, uint8_t number, uint8_t hops);
+  void note_use();
   void tell_answer(Anchor anchor, bool urgent);
 
   Context& context_;
@@ -67,6 +72,7 @@ class Hails {
   Hearers hearers_;
   std::vector<Name> names_;  // by anchor, and empty while nobody hails
   Time last_used_;
+  uint32_t uses_ = 0;
   std::vector<Untold> untold_;
   Audience naming_ = 0;  // the neighbours whose hails have named this router in this turn
   // Each hop of an urgent hail wakes the neighbours. A lone failure needs few, and a storm gets no more.

@@ -407,13 +407,9 @@ std::optional<NeighbourId> Mesh::next_hop(Anchor anchor) const { return parts_->
 uint32_t Mesh::metric(Anchor anchor) const { return parts_->routes.metric(anchor); }
 void Mesh::disclose(Anchor anchor, uint32_t rival) { parts_->routes.disclose(anchor, rival); }
 
-bool Mesh::has_trail(Anchor anchor) const { return parts_->routes.has_trail(anchor); }
+bool Mesh::sought(Anchor anchor) const { return parts_->routes.hails().sought(anchor); }
 
-bool Mesh::trail_leads_to(Anchor anchor) const { return parts_->routes.trail_leads_to(anchor); }
-
-std::optional<NeighbourId> Mesh::last_hop(Anchor anchor) const { return parts_->routes.last_hop(anchor); }
-
-bool Mesh::lost_nearby(Anchor anchor) const { return parts_->routes.lost_nearby(anchor); }
+uint32_t Mesh::hail_revision() const { return parts_->routes.hails().revision(); }
 
 void Mesh::hurry_loss(Anchor anchor) { parts_->routes.hurry_loss(anchor); }
 

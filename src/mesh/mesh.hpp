@@ -106,15 +106,10 @@ class Mesh {
   uint32_t metric(Anchor anchor) const;  // through the next hop, or 0 with none
   // Has the anchor's true metrics restored, if this router wrongly advertises it as nearer than `rival`.
   void disclose(Anchor anchor, uint32_t rival);
-  // A retracted route leaves a trail: packets still go to its last next hop, toward where the router was.
-  // That cannot loop, and takes them to where its phones have most likely gone.
-  bool has_trail(Anchor anchor) const;
-  // Its own, or that of a run from which it carries on.
-  bool trail_leads_to(Anchor anchor) const;
-  // The next hop, or else the trail's. Nothing if the trail's link has failed since, as it does in a restart.
-  std::optional<NeighbourId> last_hop(Anchor anchor) const;
-  // There is no route, and packets for it end here or within a few hops.
-  bool lost_nearby(Anchor anchor) const;
+  // It has lately been hailed, and has not answered.
+  bool sought(Anchor anchor) const;
+  // It changes when those answers may have.
+  uint32_t hail_revision() const;
   // For a route that has just lost its next hop: if it is retracted, those who use it are told at once.
   void hurry_loss(Anchor anchor);
   size_t reachable() const;                         // routers with a route, this one included

@@ -122,6 +122,15 @@ double Pacer::bytes_per_second(NeighbourId neighbour) const {
   return context_.settings.link_kbps * 125.0 * std::max(speaker_.delivery(neighbour), 0.25);
 }
 
+void Pacer::Pace::follow_backlog(const Echoed& echoed, bool lost) {
+  if (wait <= kFullQueue) backlog = {.first = echoed};
+  backlog.overflowed |= lost;
+  const Echoed& first = backlog.first;
+  const uint32_t span_us = echoed.arrived + echoed.kept - first.arrived - first.kept;
+  if (backlog.overflowed && span_us != 0)
+    backlog.delivered = 1e6 * (echoed.received - first.received) / span_us;
+}
+
 double Pacer::Pace::least() const { return std::min(kLight, kSlowestLink / bytes_per_second); }
 
 Duration Pacer::Pace::frame_time(double share) const {
@@ -147,9 +156,11 @@ void Pacer::apply(NeighbourId neighbour, Pace& pace) {
   if (!pace.unanswered.empty()) pace.heard_at = speaker_.heard(neighbour);
   double share = std::max({pace.capacity - pace.control, pace.capacity / 4, pace.least()});
   // A queue that overflows drops the echoes too. But silence after a short wait is only a late daemon.
-  if (pace.stifled() || (pace.wait > kFullQueue && pace.unanswered.size() > 3 && !pace.plateau.lossless()))
-    share =
-        std::max(std::ldexp(share, 3 - static_cast<int>(pace.unanswered.size())), std::min(share, kLight));
+  if (pace.stifled() || (pace.wait > kFullQueue && pace.unanswered.size() > 3 && !pace.plateau.lossless())) {
+    // Even a light load may be more than this link carries.
+    const double least = std::max(std::min(share, kLight) / (pace.stifled() ? 4 : 1), pace.least());
+    share = std::max(std::ldexp(share, 3 - static_cast<int>(pace.unanswered.size())), least);
+  }
   const double wanted = std::max(1e9 / (share * pace.bytes_per_second), 1.0);
   const double step = pace.limited_at > context_.now - kQuietInterval ? kFineStep : kCoarseStep;
   if (std::abs(wanted - pace.ns_per_byte) < step * wanted) return;
@@ -262,6 +273,7 @@ void Pacer::on_echoed(NeighbourId neighbour, const Echoed& echoed) {
   }
   Duration wait = wait_of(pace, echoed, lost);
   if (asked) wait = less_own_delay(pace, {sent, asked->allowed, asked->passed, echoed.received, wait});
+  pace.follow_backlog(echoed, lost);
   // A queue that drops echoes is full. If there was one already when the link was first timed, most of it
   // shows only in round trips. It shows in every one, unlike a stall or a queue on the way back.
   const Duration trip = context_.arrived - sent - 1us * echoed.kept - std::max(wait, held);
@@ -297,9 +309,11 @@ Duration Pacer::wait_of(Pace& pace, const Echoed& echoed, bool lost) const {
   base.excused = std::min(base.excused, over);
   // A delay that outlasts so light a load is the link's own, unless a queue overflows.
   if (pace.carried() <= kLight) {
+    // So few frames pass in one look that `phones` often reads far too low.
+    const double load = pace.limited_at > context_.now - kQuietInterval ? pace.capacity : pace.phones;
     if (lost && over > kFullQueue) {
       base.excused = 0s;
-    } else if (!draining && over <= std::max(kFullQueue, pace.frame_time(pace.phones))) {
+    } else if (!draining && over <= std::max(kFullQueue, pace.frame_time(load))) {
       base.excused += (over - base.excused) / (steady && over > kFullQueue ? 1 : 4);
     }
   }
@@ -327,8 +341,12 @@ void Pacer::adjust(Pace& pace, Time sent, Duration wait, bool lost) {
         carried <= kLight && (pace.phones < pace.control || (wait <= pace.frame_time(pace.phones) && !lost));
     // The first echo after a cut meets the queue at its longest, so only the second shows whether it drains.
     if (sent < pace.cut_at + interval(pace) || draining || blameless) return;
-    // Behind a long queue the next cut is far off.
-    pace.capacity = std::max({carried * 0.7, pace.capacity / (wait > kQuietInterval ? 8 : 2), pace.least()});
+    // Behind a long queue, or one that drops echoes, the next cut is far off.
+    const double steepest = wait > kQuietInterval || pace.backlog.overflowed ? 8 : 2;
+    // After a cut the router's own queue takes in little, while the link still carries as much as before.
+    const double fits =
+        0.7 * std::max(carried, pace.backlog.delivered / pace.bytes_per_second + pace.control);
+    pace.capacity = std::max({std::min(fits, pace.capacity), pace.capacity / steepest, pace.least()});
     pace.ceiling = carried;
     pace.cut_at = context_.now;
     pace.prompt_echoes = 0;

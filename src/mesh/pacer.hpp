@@ -50,6 +50,13 @@ class Pacer {
     Duration excused{};  // the part of that which is no queue
   };
 
+  // A run of echoes that all met a full queue. The link was never idle, so the neighbour got what it carries.
+  struct Backlog {
+    Echoed first;
+    bool overflowed = false;
+    double delivered = 0;  // in bytes a second
+  };
+
   struct Earlier : Preserved::Pace {
     Base base;
   };
@@ -86,11 +93,13 @@ class Pacer {
     Duration least_gap{};
     Base base;
     Plateau plateau;
+    Backlog backlog;
     double unqueued = 0;                         // the capacity before the present long wait
     Duration least_trip = Duration::max();       // by Babel, which times a link before phones use it
     Duration least_echo_trip = Duration::max();  // less its wait, and its time in both daemons
 
     double carried() const { return std::min(capacity, phones + control); }
+    void follow_backlog(const Echoed& echoed, bool lost);
     double least() const;
     Duration frame_time(double share) const;
     bool stifled() const;

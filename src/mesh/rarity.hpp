@@ -8,9 +8,10 @@ namespace tidemesh::mesh {
 // they must look for batches that do not wake them.
 class Rarity {
  public:
+  bool next_is_rare(Time now) const { return allowance_.available(now) >= kRare; }
   // Says whether it is a rare one.
   bool on_batch(Time now) {
-    const bool rare = allowance_.available(now) >= kRare;
+    const bool rare = next_is_rare(now);
     allowance_.try_spend(now);
     return rare;
   }

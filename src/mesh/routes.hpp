@@ -81,10 +81,10 @@ class Routes {
 
   std::optional<NeighbourId> next_hop(Anchor anchor) const;
   uint32_t metric(Anchor anchor) const;  // through the next hop, or 0 with none
+  // A retracted route leaves a trail: packets still go to its last next hop, toward where the router was.
+  // That cannot loop, and takes them to where its phones have most likely gone.
   bool has_trail(Anchor anchor) const { return anchor < end() && routes_[anchor].trail; }
-  bool trail_leads_to(Anchor anchor) const;
-  std::optional<NeighbourId> last_hop(Anchor anchor) const;
-  bool lost_nearby(Anchor anchor) const;
+  const Hails& hails() const { return hails_; }
   void hurry_loss(Anchor anchor) { routes_.at(anchor).awaited = true; }
   void drop_trails_to(NeighbourId neighbour);
   size_t reachable() const { return reachable_; }
@@ -108,7 +108,6 @@ class Routes {
     Distance distance;  // the feasibility distance, or a retraction if there is none
     std::optional<NeighbourId> via;
     std::optional<NeighbourId> trail;  // the last next hop, while packets still go there
-    bool trail_broken = false;         // its link has failed since
     bool awaited = false;              // others should hear at once that it has gone
     LinkNumber last_way = 0;           // the last daemon's, until this one has taken another
     bool repaired = false;             // in this seqno, so its metric may be far below the true one

@@ -25,14 +25,6 @@ std::span<const Anchor> Routes::note_run(Anchor anchor) {
   return runs;
 }
 
-bool Routes::trail_leads_to(Anchor anchor) const {
-  const RouterId id = anchors_.id_of(anchor);
-  const auto box_of = [&](Anchor run) { return anchors_.id_of(run).hardware(); };
-  return std::any_of(std::ranges::lower_bound(runs_, id.hardware(), {}, box_of),
-                     std::ranges::upper_bound(runs_, id.hardware(), {}, box_of),
-                     [&](Anchor run) { return has_trail(run) && id.continues(anchors_.id_of(run)); });
-}
-
 const Offers* Routes::offers_ahead(Anchor anchor) const {
   const auto hop = routes_[anchor].via ? routes_[anchor].via : routes_[anchor].trail;
   const auto found = hop ? offers_.find(*hop) : offers_.end();

@@ -40,6 +40,9 @@ class Tempo {
     return std::clamp(enough, last_ + kShortestGap, last_ + std::max(kLongestGap, 3 * interval(now) / 2));
   }
 
+  // A batch that is due by then may go now, and so needs no wake-up of its own.
+  Time horizon(Time now) const { return now < last_ + kShortestGap ? now : now + interval(now) / 3; }
+
   // A batch that was urgent, or the rest of a full one, is not `chosen` here.
   void on_batch(Time now, bool chosen) {
     // Rational, since exp() may differ between machines in its last bit.

@@ -510,7 +510,11 @@ void Granter::acknowledge(Environment& env, Exchange& exchange, const Claim& rec
       revoke(env, record.phone, other.address);
   }
   abandon(env, record.phone);
-  env.ack(record.phone, record.address, lease_of(env, record));
+  // If a stand-in's disk is the only one and is lost, the others still have an earlier claim. That and the
+  // address's rest outlast a tentative lease's length.
+  const Seconds safe = std::max(std::chrono::floor<Seconds>(env.witnessed_until(record) - env.now()),
+                                env.settings().tentative_lease());
+  env.ack(record.phone, record.address, std::min(lease_of(env, record), safe));
 }
 
 void Granter::on_decline(Environment& env, Mac phone, Ipv4 address, Duration waited) {

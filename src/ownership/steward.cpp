@@ -272,7 +272,9 @@ void Steward::on_message(Environment& env, RouterId from, const Quiet& answer, L
 void Steward::end_canvass(Environment& env, Lent& lent, bool cleared) {
   lent.canvass.reset();
   if (cleared) lent.verdict = Loan::Verdict::backed;
-  if (cleared || !lent.resting) return save(env, lent);
+  // A phone that wins the address is lent it with no canvass too.
+  if (cleared || !lent.resting || env.standing(lent.claim.phone, lent.claim.address).wins())
+    return save(env, lent);
   env.send(lent.borrower, Loan{lent.ticket, Loan::Verdict::refused});
   loans_.erase(loans_.begin() + (&lent - loans_.data()));
 }

@@ -69,6 +69,12 @@ size_t RecordSet::slot_of(const Record& record) {
   return kExpiringSlots + mix(record.name.subject + record.name.number) % (kSlots - kExpiringSlots);
 }
 
+uint32_t RecordSet::lasting_sum() const {
+  uint32_t total = 0;
+  for (size_t slot = kExpiringSlots; slot < kSlots; ++slot) total += sum(slot);
+  return total;
+}
+
 Second RecordSet::end_in_slot_of(Second like, Second earliest) {
   return earliest + (like - earliest) % (kSlotSeconds * kExpiringSlots);
 }

@@ -124,6 +124,7 @@ class RecordSet {
   size_t long_kept() const { return long_kept_; }
   // Checksums, which are 0 for no records.
   uint32_t sum() const { return sum_; }
+  uint32_t lasting_sum() const;
   uint32_t sum(size_t slot) const { return slot_sums_.empty() ? 0 : slot_sums_[slot]; }
 
  private:

@@ -101,7 +101,7 @@ class Handover {
   TokenBucket complaints_{20, 20};
   // A crowd's notices would fill the few links to its border.
   TokenBucket border_notices_{1, 4};
-  TokenBucket extras_{15, 10};  // any router's notices that go to a border
+  TokenBucket extras_{150, 30};  // any router's notices that go to a border
 };
 
 }  // namespace tidemesh::roaming

@@ -18,8 +18,10 @@ constexpr Duration kLatestReview = 200ms;
 
 std::optional<Anchor> Heirs::in_reach(uint32_t box) const {
   if (box == context_.id.hardware()) return kSelf;
-  const auto found = reached_.lower_bound({box, kSelf});
-  return found != reached_.end() && found->first == box ? std::optional(found->second) : std::nullopt;
+  for (auto run = runs_.lower_bound({box, kSelf}); run != runs_.end() && run->first == box; ++run) {
+    if (!lost_.contains(run->second)) return run->second;
+  }
+  return std::nullopt;
 }
 
 std::optional<Anchor> Heirs::stand_in(Anchor anchor) const {
@@ -67,26 +69,35 @@ void Heirs::take(Anchor anchor, const Will& will) {
   known = will;
   // Otherwise its row is still to be written.
   if (mesh_.defined(anchor)) untold_.insert(anchor);
-  if (lost_.contains(anchor)) review_soon();
+  if (!lost_.contains(anchor)) return;
+  unsettled_.insert(anchor);
+  review_soon();
 }
 
 void Heirs::on_next_hop_changed(Anchor anchor) {
-  const std::pair run(mesh_.id_of(anchor).hardware(), anchor);
   if (!mesh_.next_hop(anchor)) {
-    reached_.erase(run);
     lost_.insert(anchor);
-  } else if (!reached_.insert(run).second) {
+    unsettled_.insert(anchor);
+  } else if (lost_.contains(anchor) || runs_.insert({mesh_.id_of(anchor).hardware(), anchor}).second) {
+    drop_heir(anchor);
+    any_came_ = true;
+  } else {
     return;
-  } else if (lost_.erase(anchor) != 0) {
-    context_.host.forwarding().set_heir(anchor, std::nullopt);
   }
   if (!lost_.empty()) review_soon();
+}
+
+void Heirs::drop_heir(Anchor anchor) {
+  if (!lost_.contains(anchor)) return;
+  lost_.erase(anchor);
+  context_.host.forwarding().set_heir(anchor, std::nullopt);
 }
 
 void Heirs::forget(Anchor anchor) {
   mesh::grown_to(wills_, anchor) = {};
   untold_.erase(anchor);
-  if (lost_.erase(anchor) != 0) context_.host.forwarding().set_heir(anchor, std::nullopt);
+  runs_.erase({mesh_.id_of(anchor).hardware(), anchor});
+  drop_heir(anchor);
 }
 
 void Heirs::review_soon() {
@@ -97,11 +108,16 @@ void Heirs::poll() {
   if (reviewing_.due() != kNever && context_.now >= reviewed_ + kReviewsApart) review();
 }
 
+// While routers are only being lost, one keeps its heir until that is lost too, and one with none gains none.
 void Heirs::review() {
   reviewing_.cancel();
   reviewed_ = context_.now;
-  for (const Anchor anchor : lost_) {
-    const auto heir = stand_in(anchor);
+  const bool all = std::exchange(any_came_, false);
+  for (Anchor anchor = lost_.least_from(0); anchor != kMaxAnchors; anchor = lost_.least_from(anchor + 1)) {
+    std::optional<Anchor>& heir = mesh::grown_to(heirs_, anchor);
+    if (!all && !unsettled_.contains(anchor) && !(heir && lost_.contains(*heir))) continue;
+    unsettled_.erase(anchor);
+    heir = stand_in(anchor);
     context_.host.forwarding().set_heir(anchor,
                                         heir ? std::optional(mesh_.id_of(*heir).hardware()) : std::nullopt);
   }

@@ -2,6 +2,7 @@
 
 #include <boost/container/flat_set.hpp>
 
+#include "mesh/anchor_set.hpp"
 #include "mesh/mesh.hpp"
 
 namespace tidemesh::roaming {
@@ -47,6 +48,7 @@ class Heirs {
 
   std::optional<Anchor> in_reach(uint32_t box) const;
   void take(Anchor anchor, const Will& will);
+  void drop_heir(Anchor anchor);
   void revise_own();
   void review_soon();
   void review();
@@ -57,8 +59,11 @@ class Heirs {
   std::map<mesh::NeighbourId, uint32_t> neighbours_;  // their lasting ids
   std::vector<Will> wills_;                           // by anchor
   boost::container::flat_set<Anchor> untold_;
-  boost::container::flat_set<std::pair<uint32_t, Anchor>> reached_;  // with their lasting ids
-  boost::container::flat_set<Anchor> lost_;                          // and once reached
+  boost::container::flat_set<std::pair<uint32_t, Anchor>> runs_;  // once reached, with their lasting ids
+  mesh::AnchorSet lost_;                                          // of those
+  std::vector<std::optional<Anchor>> heirs_;                      // by lost anchor, at the last review
+  mesh::AnchorSet unsettled_;                                     // lost since then, or with a new will
+  bool any_came_ = false;                                         // into reach since then
   Duration revision_wait_ = 2s;
   Timer revising_;
   Time reviewed_;

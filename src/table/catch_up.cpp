@@ -71,13 +71,13 @@ size_t CatchUp::expected_bytes(NeighbourId neighbour, LogId log) const {
 void CatchUp::sum_up(std::vector<Compare::Item>& items) const {
   std::vector<Table::Tail> tails;
   for (Compare::Item& item : items) {
-    tails.push_back({item.origin});
-    item.sum = 0;
+    tails.push_back({item.origin, item.to});
+    item.sum = table_.sum_of(item.origin);
   }
   auto item = items.begin();
   for (const Move& move : table_.moves_in(tails)) {
     while (item->origin != move.anchor) ++item;
-    if (move.seq <= item->to) item->sum += mix(uint64_t{move.version} << 32 | move.address.value);
+    item->sum -= Table::checksum(move.address, move.version);
   }
 }
 

@@ -85,7 +85,7 @@ class Flood {
     Marks sent{};
     Mark withheld = 0;  // up to here, the locations that have not been sent are all local
     std::array<bool, kLanes.size()> mark_only{};
-    bool unflooded = false;  // the table may have locations of it that no log will take to far routers
+    bool unflooded = false;  // unflooded_ may have locations of it, which no log will take to far routers
   };
 
   // A run of a batch that reaches beyond its log's mark. Its head has this router's anchor, and a true
@@ -108,6 +108,7 @@ class Flood {
   void prefetch(Lane lane, std::span<const Anchor> origins) const;
   bool is_unflooded(const Move& move) const;
   void strand(const Move& move);
+  void review_unflooded();
   bool prepare_run(LogId log);
   bool write_log(RunWriter& writer, LogId log);
   bool write_stranded(RunWriter& writer);
@@ -126,8 +127,9 @@ class Flood {
   std::array<Lane, kLanes.size()> order_ = kClaimsFirst;  // in the next batch
   LocalRoams local_roams_;
   // Unflooded locations whose router is lost are passed on by themselves, so that all tables agree.
-  std::vector<Move> stranded_;     // at most kMostStranded
-  std::vector<Table::Tail> lost_;  // routers whose locations are still to be added; each once
+  std::vector<Move> stranded_;   // at most kMostStranded
+  std::vector<Move> unflooded_;  // of routers in reach; at most twice as many
+  size_t review_at_size_ = 0;
   Usurpers usurpers_;
   std::map<Anchor, Time> unfinished_disks_;  // and when each log last grew
   std::optional<Word> to_say_;

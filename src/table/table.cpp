@@ -71,12 +71,20 @@ Location Table::location(Ipv4 address) const {
 }
 
 void Table::set_location(Ipv4 address, Location location) {
+  Mark& last = grown_to(located_, location.anchor).last;
+  last = std::max(last, location.seq);
   locations_.set(
       context_.settings.pool.index(address),
       {location.version, location.seq, location.anchor,
        (2U * location.phone + (location.retired ? 1 : 0)) * kRetired + location.walked,
        location.learnt - location.version / kTicksPerSecond, static_cast<uint32_t>(location.exits.bits()),
        static_cast<uint32_t>(location.exits.bits() >> 32)});
+}
+
+void Table::count_out(Ipv4 address, Location location) {
+  Located& located = located_[location.anchor];
+  located.sum -= checksum(address, location.version);
+  if (--located.count == 0) located.last = 0;
 }
 
 Seconds Table::age(Location location) const { return Seconds(uptime() - location.learnt); }
@@ -159,8 +167,8 @@ std::vector<Move> Table::moves_in(std::span<const Tail> tails, size_t most) cons
   std::vector<Move> moves;
   std::vector<uint16_t> places;  // by anchor: one more than its tail's
   for (size_t place = tails.size(); place > 0; --place) {
-    const Anchor origin = tails[place - 1].origin;
-    if (origin < located_.size() && located_[origin] > 0) grown_to(places, origin) = place;
+    const auto [origin, after] = tails[place - 1];
+    if (origin < located_.size() && located_[origin].last > after) grown_to(places, origin) = place;
   }
   if (places.empty()) return moves;
   const auto order = [&](const Move& move) { return std::pair(places[move.anchor], move.seq); };
@@ -322,8 +330,9 @@ void Table::merge(const Move& move) {
                  .walked = move.walked};
   after.retired = abandoned(move.address, after);
   set_location(move.address, after);
-  ++grown_to(located_, after.anchor);
-  if (before.known()) --located_[before.anchor];
+  ++located_[after.anchor].count;
+  located_[after.anchor].sum += checksum(move.address, after.version);
+  if (before.known()) count_out(move.address, before);
   observer_.on_moved(move.address, before, after);
 }
 
@@ -414,7 +423,7 @@ void Table::spread(Ipv4 address, Stamp version) {
 }
 
 bool Table::has_records(Anchor origin) const {
-  return (origin < located_.size() && located_[origin] > 0) ||
+  return (origin < located_.size() && located_[origin].count > 0) ||
          (origin < origins() && !std::ranges::all_of(logs_[origin], &Log::empty));
 }
 
@@ -445,7 +454,7 @@ void Table::sweep_locations() {
       set_retired(address, last, true);
     } else if (age(last) >= kUnleasedLocationLife) {
       locations_.erase(pool.index(address));
-      --located_[last.anchor];
+      count_out(address, last);
       observer_.on_moved(address, last, {});
     }
   }

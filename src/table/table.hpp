@@ -57,9 +57,14 @@ class Table {
     Mark after = 0;
   };
   // The first `most` locations that are in force there, tail by tail. Some may be beyond their logs' marks.
-  // It reads the whole table, so ask for many at once.
+  // Unless every tail is empty, it reads the whole table, so ask for many at once.
   std::vector<Move> moves_in(std::span<const Tail> tails, size_t most = SIZE_MAX / 2) const;
   std::vector<Move> moves_after(Anchor anchor, Mark mark) const { return moves_in({{{anchor, mark}}}); }
+  // Of checksum() over the origin's locations that are in force.
+  uint32_t sum_of(Anchor origin) const { return origin < located_.size() ? located_[origin].sum : 0; }
+  static uint32_t checksum(Ipv4 address, Stamp version) {
+    return mix(uint64_t{version} << 32 | address.value);
+  }
 
   // These append to this router's own logs.
   void publish(const Claim& record);
@@ -116,10 +121,18 @@ class Table {
     uint32_t last_exits;
   };
 
+  // Of the locations in force that name one router.
+  struct Located {
+    uint32_t count = 0;
+    uint32_t sum = 0;
+    Mark last = 0;  // none has a higher number
+  };
+
   static constexpr size_t kAnchorField = offsetof(PackedLocation, anchor) / sizeof(uint32_t);
 
   static Location unpack(const PackedLocation& packed);
   void set_location(Ipv4 address, Location location);
+  void count_out(Ipv4 address, Location location);
   uint32_t uptime() const;
   size_t origins() const { return logs_.size(); }
   Log& log_of(LogId log) { return grown_to(logs_, log.origin)[log.lane == kGrants ? 0 : 1]; }
@@ -143,7 +156,7 @@ class Table {
   Absences absences_;
   Claims claims_;
   PackedRows<PackedLocation, 2> locations_;
-  std::vector<uint32_t> located_;  // by anchor, how many of those name it
+  std::vector<Located> located_;  // by anchor
   RecentMoves recent_;
   std::vector<std::array<Log, 2>> logs_;  // of grants and renewals, by anchor
   Time next_sweep_;

@@ -32,7 +32,7 @@ REFUSES = "if (standing.barred()) return refuse(env, exchange, standing);"
 
 BREAKS = [
     Break("ack_before_a_neighbour_saves", "lease_saved", "lacks", "power-cut-and-lost-disk-after-acks.sim",
-          "leasing/witness.cpp", "const auto begun = ", "if (BROKEN) return done(true); OLD"),
+          "leasing/witness.cpp", "const auto begun = ", "if (BROKEN) return done(Saved::yes); OLD"),
     Break("ack_before_saving", "lease_saved", "lacks", "power-cut-among-acks.sim", "leasing/store.cpp",
           "void Store::save(const Claim& record, Done done) {", "OLD if (BROKEN) return done(true);"),
     Break("lend_an_address_twice", "lease_saved", "in one fragment", "crowd-over-thin-links.sim",

@@ -5,9 +5,11 @@
 #include <set>
 #include <utility>
 
+#include "admin/second_copy.hpp"
 #include "babel/wire.hpp"
 #include "leasing/masks.hpp"
 #include "mesh/messages.hpp"
+#include "records/admissions.hpp"
 #include "roaming/challenges.hpp"
 #include "roaming/handover.hpp"
 #include "support/phone_frames.hpp"
@@ -213,7 +215,7 @@ Recording record(Mode mode) {
   for (const Buffer& message : {encode(leasing::FormerSizes{9999, 64}), encode(table::CopyWord{9, {1}})})
     mesh.apply(0, {.kind = Step::Kind::unicast, .who = 3, .bytes = packet_of(message)});
 
-  // Questions about a lease that is in use, and about one that has been released.
+  // Questions about a lease that is in use, about one that has been released, and about their admissions.
   mesh.hear(0, Dhcp{.type = DhcpType::release, .from = phone(1), .ciaddr = address(11)}.frame());
   for (const uint16_t number : {0, 1}) {
     const roaming::Challenge challenge{address(10 + number), phone(number), 1, false, true};
@@ -223,7 +225,10 @@ Recording record(Mode mode) {
           encode(roaming::Conceded{challenge.address, 999}),
           encode(ownership::AskQuiet{1, challenge.address, phone(2)}), encode(ownership::Quiet{1, 9s}),
           encode(roaming::AskClock{challenge.address, challenge.winner, {1, 9}}),
-          encode(roaming::ClockSays{challenge.address, challenge.winner, true})}) {
+          encode(roaming::ClockSays{challenge.address, challenge.winner, true}),
+          encode(admin::SecondCopy::Keep{number,
+                                         admin::Replicator::Place::of(records::admission_of(phone(number)))}),
+          encode(admin::SecondCopy::Kept{number})}) {
       const Buffer letters = encode(mesh::Letters{{{.payload = letter}}});
       mesh.apply(0, {.kind = Step::Kind::unicast, .who = 3, .bytes = packet_of(letters)});
     }

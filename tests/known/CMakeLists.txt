@@ -29,7 +29,9 @@ set_tests_properties(expected_to_fail.ferry-on-a-full-channel PROPERTIES PASS_RE
 # Short leases run out while their renewals wait for a witness. That holds on thin links, and no longer at slow routers.
 set(renewals python3 ${CMAKE_CURRENT_SOURCE_DIR}/overloaded_renewals.py $<TARGET_FILE:tidemesh-lab>)
 add_test(NAME scenario.overloaded-renewals-starved COMMAND ${renewals} starved)
-add_test(NAME expected_to_fail.overloaded-renewals-thin COMMAND ${renewals} thin)
+# Ten seeds of twelve show it.
+add_test(NAME expected_to_fail.overloaded-renewals-thin
+         COMMAND sh -c [[for seed in 1 2 3 4; do "$@" $seed || exit; done]] sh ${renewals} thin)
 set_tests_properties(expected_to_fail.overloaded-renewals-thin
                      PROPERTIES PASS_REGULAR_EXPRESSION "and [1-9][0-9]* lost a lease")
 
@@ -40,16 +42,26 @@ if(NOT TIDEMESH_SANITIZE)
                    $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/starting_router.py)
   set_tests_properties(expected_to_fail.phone-walks-to-a-starting-router
                        PROPERTIES PASS_REGULAR_EXPRESSION "seen.roams_over_2s is 1,")
-  # The same storm all but holds with --no-nat.
-  add_test(NAME expected_to_fail.new-flows-among-slow-routers
-           COMMAND sh -c [[for seed in 7106 7105 7103 7102 7101; do
-                             "$0" generate storm --routers 150 --phones 12000 --seconds 31 --seed $seed --slow 80 >starved.jsonl &&
-                             "$0" run starved.jsonl --engine sim --threads 1 --tail 4 --reroute-probes 0 |
-                               grep "connection_kept  *BROKEN" && break
-                           done]]
-                   $<TARGET_FILE:tidemesh-lab>)
-  set_tests_properties(expected_to_fail.new-flows-among-slow-routers
-                       PROPERTIES PASS_REGULAR_EXPRESSION "connection_kept +BROKEN")
+  add_test(NAME expected_to_fail.full-pool-rests-among-260-routers
+           COMMAND sh -c [[python3 "$1" >resting.jsonl && "$0" run resting.jsonl --engine sim --threads 1]]
+                   $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/resting_pool.py)
+  set_tests_properties(expected_to_fail.full-pool-rests-among-260-routers
+                       PROPERTIES PASS_REGULAR_EXPRESSION "seen.addresses_reused is 0,")
+  # No district of up to 250 routers has shown it.
+  add_test(NAME expected_to_fail.full-size-terminal-loses-its-border
+           COMMAND sh -c [["$0" generate storm --seed 60301 | "$1" 24 29 >terminal.jsonl &&
+                           "$0" run terminal.jsonl --engine sim --threads 2 --tail 3 --reroute-probes 0 --admit-per-s 8000]]
+                   $<TARGET_FILE:tidemesh-lab> ${PROJECT_SOURCE_DIR}/bench/cut)
+  set_tests_properties(expected_to_fail.full-size-terminal-loses-its-border
+                       PROPERTIES PROCESSORS 2 PASS_REGULAR_EXPRESSION "roam_reached +BROKEN x[0-9][0-9][0-9]")
+  set(slow_storm [[$0 generate storm --routers 150 --phones 12000 --seconds 31 --seed $1 --slow 80 >starved-$1.jsonl &&
+                   $0 run starved-$1.jsonl --engine sim --threads 1 --tail 4 --reroute-probes 0 --quiet]])
+  add_test(NAME scenario.new-flows-among-slow-routers
+           COMMAND sh -c [[echo 7101 7102 7103 7105 7106 | xargs -n 1 -P 5 sh -c "$1" "$0"]]
+                   $<TARGET_FILE:tidemesh-lab> "${slow_storm}")
+  set_tests_properties(scenario.new-flows-among-slow-routers PROPERTIES PROCESSORS 5)
+  add_test(NAME expected_to_fail.roams-among-slow-routers COMMAND sh -c "${slow_storm}" $<TARGET_FILE:tidemesh-lab> 7107)
+  set_tests_properties(expected_to_fail.roams-among-slow-routers PROPERTIES PASS_REGULAR_EXPRESSION "roam_reached +BROKEN")
 endif()
 
 # Any change of the wire moves this to other seeds, so up to twelve are tried. Each takes minutes under

@@ -1,4 +1,4 @@
-"""usage: overloaded_renewals.py LAB thin|starved
+"""usage: overloaded_renewals.py LAB thin|starved [SEED]
 
 A crowd's roams overload twelve routers, or their links, while other phones stand still on leases of 30 s.
 Every deadline is missed, so this judges only that none of those phones loses its lease.
@@ -34,10 +34,11 @@ def lines(overload: str) -> Iterator[Mapping[str, object]]:
                "to": draw.randrange(ROUTERS)}
 
 
-def main(lab: str, overload: str) -> bool:
+def main(lab: str, overload: str, seed: str = "1") -> bool:
     with tempfile.NamedTemporaryFile("w", suffix=".jsonl") as scenario:
         print(*map(json.dumps, lines(overload)), sep="\n", file=scenario, flush=True)
-        command = [lab, "run", scenario.name, "--engine", "sim", "--threads", "1", "--quiet", "--trace-all"]
+        command = [lab, "run", scenario.name, "--engine", "sim", "--threads", "1", "--quiet", "--trace-all",
+                   "--seed", seed]
         trace = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True).stdout
 
     def standing_that_saw(what: str) -> set[int]:

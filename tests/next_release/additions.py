@@ -1,4 +1,4 @@
-"""Makes the sources of a pretended next release, which adds to the wire in each way that docs/babel.md allows.
+"""Makes the sources of a pretended next release, which adds to the wire in each way that docs/wire.md allows.
 
 With a folder, it writes the altered copies there. With none, it prints their names as a CMake list.
 """

@@ -4,7 +4,7 @@ import pytest
 
 from rig import KEY, Network, Router, holds_for, wait_for
 from rig.switching import SMALL, WIDE, install, restart_after_switch, stage
-from test_stolen_router import NUISANCE, VICTIM, Operator, bans, keys_in_use
+from test_stolen_router import NUISANCE, UNCOPIED, VICTIM, Operator, bans, keys_in_use, refusal
 
 
 def accept(operator: Operator, *routers: Router) -> None:
@@ -33,7 +33,7 @@ def test_an_order_from_before_a_routers_turn_is_a_fault_until_it_is_signed(net: 
     net.start(first, last)
     operator = Operator(last)
     accept(operator, first)
-    last.ctl("ban", NUISANCE)
+    assert UNCOPIED in refusal(last, "ban", NUISANCE)
     accept(operator, last)
     wait_for("the fault", lambda: "enrol at this router" in faults(last))
     operator.enrol(2)

@@ -7,7 +7,7 @@ import pytest
 from rig import Network, Router, holds_for, wait_for
 from rig.updating import CTL, begin_another_boot
 from test_changes_of_key import revoke
-from test_stolen_router import (NUISANCE, VICTIM, Operator, bans, district_with_a_wired_lamppost,
+from test_stolen_router import (NUISANCE, UNCOPIED, VICTIM, Operator, bans, district_with_a_wired_lamppost,
                                 steal_and_make_a_border)
 from test_visitors import ask
 
@@ -62,7 +62,7 @@ def test_by_default_a_lamppost_cannot_ban_a_phone_everywhere(net: Network) -> No
     for order in [["ban", VICTIM], ["switch", "next"]]:
         assert "needs an operator's key" in lamp.attempt(CTL, *order).stderr
     lamp.reload(unsigned_orders=True)
-    wait_for("the thief's ban", lambda: lamp.attempt(CTL, "ban", VICTIM).returncode == 0)
+    wait_for("the thief's ban", lambda: UNCOPIED in lamp.attempt(CTL, "ban", VICTIM).stderr)
     wait_for("the ban to come", lambda: bool(bans(border)) or border.number("records.unsigned") > 0)
     assert not bans(border)
     border.reload(unsigned_orders=True)
@@ -81,7 +81,7 @@ def test_with_the_readmes_set_up_a_lamppost_can_neither_ban_nor_become_a_border(
         operator.enrol(3)
 
     steal_and_make_a_border(net, thief, border, post)
-    thief.ctl("ban", VICTIM)
+    assert UNCOPIED in thief.attempt(CTL, "ban", VICTIM).stderr
     wait_for("the ban to come", lambda: bool(bans(post)) or post.number("records.unsigned") > 0)
     assert not bans(post)
     holds_for("the listed border", lambda: post.ctl("status")["exit_ipv4"]["name"] == "border", 1.5)

@@ -9,8 +9,10 @@ import time
 
 import pytest
 
+from conftest import EMULATED
 from rig import GATEWAY, Network, Node, Transfer, holds_for, wait_for
 from rig.border import open_uplink
+from rig.open_bug import open_bug, the_bug
 from rig.packets import Capture, udp_packet
 from rig.station import EVERYONE, REQUEST, Station
 from rig.wifi import SECURITY, Handset, Lamppost, Monitor, Town
@@ -286,6 +288,29 @@ def test_stations_of_one_radio_are_kept_apart_with_or_without_a_daemon(net: Netw
     router.start()
     wait_for("the phone to be thrown off", lambda: len(phone.times_of("CTRL-EVENT-DISCONNECTED")) > drops)
     assert any("lacks ap_isolate=1" in fault for fault in router.ctl("status")["faults"])
+
+
+@open_bug("the filter goes with the old interface, and only a daemon refuses the file", EMULATED)
+def test_stations_of_a_new_interface_are_kept_apart_while_no_daemon_runs(net: Network) -> None:
+    town = Town(net, 3, "wpa2")
+    town.start()
+    router = town.routers[0]
+    router.kill()
+    router.hostapd.stop()
+    router.run("iw dev wlan0 interface add fresh type __ap")
+    router.run("iw dev wlan0 del")
+    router.run(f"ip link set dev fresh name wlan0 address {router.bssid}")
+    router.start_hostapd("bridge=br-guest", "ap_isolate=0")
+    phone, other = town.phone("phone", router), town.phone("other", router)
+    sender, listener = Capture(other), Capture(phone)
+
+    def apart() -> bool:
+        for destination in [EVERYONE, phone.mac]:
+            sender.send(destination, other.mac, *udp_packet("192.168.137.1", "255.255.255.255", b"rogue", 68))
+        return not listener.received(b"rogue")
+
+    with the_bug():
+        holds_for("nothing is relayed", apart, 2)
 
 
 def test_an_access_radio_needs_no_bridge_and_keeps_its_own_bssid(net: Network) -> None:

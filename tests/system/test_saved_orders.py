@@ -1,10 +1,12 @@
 """What the operator is told is done is on the disk, and stays done."""
 
+import contextlib
 import re
 import shutil
 import time
 from pathlib import Path
 
+import pytest
 from rig import BUILD, Network, Router, holds_for, wait_for
 from rig.tracing import traced
 
@@ -43,6 +45,39 @@ def test_a_ban_that_cannot_be_saved_is_not_confirmed_and_is_saved_later(net: Net
     router.kill()
     net.start(router)
     assert bans_at(router) == {"01": "spam"}
+
+
+@pytest.mark.parametrize("order", ["ban", "admit", "admit-its-phone"])
+def test_a_confirmed_order_outlives_its_routers_disk_and_a_blackout(net: Network, order: str) -> None:
+    desk, middle, far = routers = net.line(3)
+    net.start(*routers)
+    phone = net.phone("phone", far)
+    phone.lease()
+    wait_for("the lease to spread", lambda: bool(desk.ctl("leases")))
+    mac = phone.mac if order == "admit-its-phone" else PEST
+    slow = ["-f", "-e", "trace=write,pwrite64,fsync", "-e", "inject=write,pwrite64:delay_enter=300ms"]
+    files = [f"/state/{name}{end}" for name in ["notices", "admissions"] for end in ["", ".new"]]
+    with contextlib.ExitStack() as slow_disks:
+        for router in [middle, far]:
+            paths = [word for file in files for word in ["-P", f"{router.folder}{file}"]]
+            slow_disks.enter_context(traced(router, *slow, *paths))
+        desk.ctl(order.split("-")[0], mac)
+        for router in [middle, far, desk]:
+            router.kill()
+    shutil.rmtree(desk.folder / "state")
+    net.start(*routers)
+    listing = "bans" if order == "ban" else "admissions"
+    wait_for("the order to come back", lambda: [line["phone"] for line in desk.ctl(listing)] == [mac])
+
+
+@pytest.mark.parametrize("order", ["ban", "admit"])
+def test_an_order_that_no_neighbour_can_save_is_not_confirmed(net: Network, order: str) -> None:
+    desk, other = routers = net.line(2)
+    net.start(*routers)
+    with traced(other, "-f", "-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:error=ENOSPC"):
+        answer = desk.attempt(BUILD / "tidemeshctl", order, PEST)
+        assert answer.returncode == 1 and "no other router has saved it" in answer.stderr
+    desk.ctl(order, PEST)
 
 
 def test_a_ban_outlives_an_unban_that_had_not_seen_it(net: Network) -> None:

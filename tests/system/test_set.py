@@ -37,7 +37,7 @@ def test_the_narrowest_pattern_counts_until_it_is_taken_back(net: Network, desk:
     net.start(*routers)
     assert order(desk, first, "lease_s=90", "--on", third.name) == {"in_reach": 1, "unheard": 0}
     assert order(desk, first, "lease_s=1800", 'dns=["9.9.9.9", "1.1.1.1"]') == {"in_reach": 3, "unheard": 0}
-    assert order(desk, first, "lease_s=1800") == {"in_reach": 2, "unheard": 0}
+    assert order(desk, first, "lease_s = 1800") == {"in_reach": 2, "unheard": 0}
     wait_for_value([first, second], "lease_s", 1800)
     wait_for_value(routers, "dns", ["9.9.9.9", "1.1.1.1"])
     assert setting(third, "lease_s", asker=first) == (90, f"set --on '{third.name}'")

@@ -114,10 +114,11 @@ def test_open_bbr_connections_keep_to_their_share_through_a_restart(net: Network
     line = Line(net, uplink_kbps=DOWN)
     with line.busy(tcp="bbr"):
         line.assert_shared()
-        line.border.stop()
-        net.start(line.border)
-        with the_bug():
-            line.assert_shared()
+        for _ in range(4):  # now and then the shares come out equal by chance
+            line.border.stop()
+            net.start(line.border)
+            with the_bug():
+                line.assert_shared()
 
 
 def test_shares_return_after_a_power_cut(net: Network) -> None:

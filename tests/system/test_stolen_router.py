@@ -18,6 +18,7 @@ from rig.switching import SMALL, WIDE, install, restart_after_switch, stage
 from rig.waiting import repeating
 
 NUISANCE, VICTIM = "3a:11:0c:5e:72:9d", "3a:11:0c:5e:72:9e"
+UNCOPIED = "in force here, but no other router has saved it"
 
 
 class Operator:
@@ -155,8 +156,8 @@ def test_a_thief_can_neither_ban_nor_unban_nor_become_a_border(net: Network) -> 
     assert "not the secret of" in Operator(thief).refusal("unban", NUISANCE)
 
     steal_and_make_a_border(net, thief, border, post)
-    thief.ctl("ban", VICTIM)
-    thief.ctl("unban", NUISANCE)
+    assert UNCOPIED in refusal(thief, "ban", VICTIM)
+    assert UNCOPIED in refusal(thief, "unban", NUISANCE)
     wait_for("two refusals", lambda: post.number("records.unsigned") >= 2)
     assert bans(post) == [NUISANCE]
     holds_for("the listed border", lambda: post.ctl("status")["exit_ipv4"]["name"] == "border", 1.5)

@@ -117,7 +117,7 @@ struct Hint {
 
   __attribute__((always_inline)) void end_wait() {
     waiting_since = refused = 0;
-    toured_exit = disowned = ended = false;
+    disowned = ended = false;
   }
 
   __attribute__((always_inline)) void on_refused(__u32 now) {
@@ -132,8 +132,7 @@ struct Hint {
   __u32 waiting_since;  // or 0
   __u32 refused;        // when no border would last take it, or 0
   bool confirmed;       // by `exit` itself
-  bool toured_exit;     // it has gone there since it was first refused
-  bool disowned;        // and was refused all the same
+  bool disowned;        // by that exit, and no other border has it
   bool ended;           // by the daemon, so the phone's packets are refused
 
   // The rest is for TCP: what it takes to prod the phone. The numbers are in host byte order.

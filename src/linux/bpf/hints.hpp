@@ -88,8 +88,9 @@ VERIFIED_ONCE bool heed_receipt(__u32 owner, __u64 fingerprint, __u32 wrapping, 
     hint->end_wait();
   } else if (tcp) {
     hint->on_refused(current_beat());
-    hint->disowned = hint->confirmed && hint->toured_exit &&
-                     (kind == Receipt::unclaimed || (kExit | named.router()) == hint->exit);
+    // Only the packet can say where it has been, since the hint may have learnt its exit meanwhile.
+    if (named.has(Wrapping::kLastChance))
+      hint->disowned = kind == Receipt::unclaimed || (kExit | named.router()) == hint->exit;
     ++tables.steering.refusals;
   } else {
     hint->confirmed = false;

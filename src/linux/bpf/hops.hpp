@@ -17,8 +17,9 @@ struct Step {
   __attribute__((always_inline)) bool is_specific() const { return is_local() || place < kByDefault; }
 };
 
-// It drops if that router is out of reach, or the anchor is 0.
-INLINE Step step_toward(__u16 anchor) { return {tables.anchor_hops[anchor % kAnchors], anchor}; }
+// It drops if that router is out of reach, or the anchor is 0. After a test for kLocal the compiler could
+// leave out the remainder, which the verifier needs.
+INLINE Step step_toward(__u16 anchor) { return {tables.anchor_hops[opaque(anchor) % kAnchors], anchor}; }
 
 INLINE const Hop& hop_to_router(__u32 id) { return tables.hops[step_toward(anchor_of(id)).place % kHops]; }
 

@@ -24,6 +24,9 @@ INLINE bool has_default_route(const Packet& packet) {
   return tables.no_default_since[opaque(!packet.v6) % 2] == 0;
 }
 
+// After a longer pause, a flow may have worked beyond a split.
+constexpr __u32 kShortestVisit = 2 * kBeatsPerSecond;
+
 INLINE bool is_after(__u32 number, __u32 other) { return static_cast<__s32>(number - other) > 0; }
 
 // Numbers that have moved on show that the connection has worked, if only at another router. A keep-alive
@@ -71,30 +74,27 @@ INLINE __u32 course_of_segment(const Packet& packet, Role role, const Stops& sto
   if (role == Role::opening) {
     hint.end_wait();
     hint.exit = stops.opens;
-    hint.confirmed = stops.alone != 0;
+    hint.confirmed = false;
     return straight_to(stops, stops.opens);
   }
   if (hint.ended) return kEnded;
   hint.revision = stops.revision;
   const bool listed = stops.has(hint.exit);
+  const __u32 last_chance = hint.confirmed * Wrapping::kLastChance;
   // With no border in sight, a default route leads through a stock Babel router.
   if ((stops.borders[0] | hint.exit) == 0 && has_default_route(packet)) return 0;
   // No other can have it. Its exit may yet pass it to a host of its own, or say that it has lost it.
   if (stops.borders[0] == 0 || (!listed && hint.confirmed && !may_adopt(hint.fingerprint))) {
     refuse_here(hint, now);
-    hint.toured_exit = true;
-    return hint.exit != 0 ? hint.exit : kNowhere;
+    return hint.exit != 0 ? hint.exit | last_chance : kNowhere;
   }
   if (listed && hint.confirmed && (hint.waiting_since | hint.refused) == 0)
     return straight_to(stops, hint.exit);
-  hint.toured_exit = listed;
-  return tour_from(stops, listed ? hint.exit : stops.borders[0]);
+  return listed ? tour_from(stops, hint.exit) | last_chance : tour_from(stops, stops.borders[0]);
 }
 
 INLINE __u32 course_of_datagram(const Packet& packet, const Stops& stops, Hint& hint, __u32 now) {
-  // After such a pause it may have worked beyond a split, and after the longer its border may have forgotten
-  // it.
-  constexpr __u32 kShortestVisit = 2 * kBeatsPerSecond;
+  // After such a pause its border may have forgotten it.
   constexpr __u32 kLifeOfHint = 25 * kBeatsPerSecond;
   const bool stranded = stops.borders[0] == 0 && !has_default_route(packet);
   if (!stranded || now - hint.used > kShortestVisit) hint.end_wait();
@@ -124,7 +124,12 @@ INLINE __u32 course_of(__sk_buff* frame, const Packet& packet, __u32 owner, cons
     return stops.borders[0] != 0 ? tour_from(stops, stops.borders[0]) : 0;
   }
   const __u32 now = current_beat();
-  if (tcp) note_segment(frame, packet, flow.role, *hint);
+  if (tcp) {
+    // The only border has a connection that goes on at once from a SYN, which acknowledges nothing.
+    const __u32 differs = hint->acknowledged | (hint->exit ^ stops.opens) | (stops.alone ^ 1);
+    hint->confirmed |= is_below(differs, 1) & is_below(now - hint->used, kShortestVisit);
+    note_segment(frame, packet, flow.role, *hint);
+  }
   const __u32 course = tcp ? course_of_segment(packet, flow.role, stops, *hint, now)
                            : course_of_datagram(packet, stops, *hint, now);
   hint->used = now;

@@ -17,6 +17,7 @@ enum class Purpose : __u32 {
 struct Wrapping {
   // With kExit.
   static constexpr int kPurposeShift = 25;
+  static constexpr __u32 kLastChance = 1 << 27;  // its connection is lost if this segment is refused
   static constexpr int kRevisionShift = 28;
   // Without it. A stamp names a phone's router, and the packet's tag is that location's version.
   static constexpr __u32 kTurn = 1 << 25;  // counts the changes of router that brought no later version
@@ -34,7 +35,7 @@ struct Wrapping {
     return {exit % kExit | kExit | static_cast<__u32>(purpose) << kPurposeShift | revision << kRevisionShift};
   }
   __attribute__((always_inline)) Wrapping toward(__u32 exit, Purpose purpose) const {
-    return of(exit, purpose, word >> kRevisionShift);
+    return {of(exit, purpose, word >> kRevisionShift).word | (word & kLastChance)};
   }
   __attribute__((always_inline)) bool has(__u32 flag) const { return (word & flag) != 0; }
   __attribute__((always_inline)) bool is_inward(__u32 flag) const { return (word & (kExit | flag)) == flag; }

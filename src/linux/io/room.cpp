@@ -16,6 +16,16 @@ int64_t spare_room(const std::string& state_dir) {
          static_cast<int64_t>(std::min(kReserve, disk.capacity / 4));
 }
 
+bool lease_file_may_grow(const std::string& state_dir, size_t bytes) {
+  constexpr uintmax_t kBlock = 4096;
+  const uintmax_t eighth = size_of(state_dir + "/leases") / 8;
+  // A small file may still fill its last block.
+  if (eighth < kBlock) return true;
+  const std::filesystem::space_info disk = std::filesystem::space(state_dir);
+  // Unlike `available`, this counts the blocks that only root may use.
+  return disk.capacity == 0 || disk.free >= eighth + bytes;
+}
+
 int64_t size_of(const std::string& path) {
   std::error_code absent;
   const uintmax_t size = std::filesystem::file_size(path, absent);

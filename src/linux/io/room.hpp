@@ -12,6 +12,9 @@ inline constexpr const char* kTableCopy = "/table";
 // The bytes that may be written there, and still leave room to replace the lease file. It may be below 0.
 int64_t spare_room(const std::string& state_dir);
 
+// False if the lease file must not grow by so much, since not even a far smaller one could then replace it.
+bool lease_file_may_grow(const std::string& state_dir, size_t bytes);
+
 // 0 if there is no such file.
 int64_t size_of(const std::string& path);
 

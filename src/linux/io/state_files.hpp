@@ -7,7 +7,7 @@
 #include "records/notices_file.hpp"
 
 // The files of the state folder that are merged. Each has one owner, which reads it as a WatchedFile, so that
-// the same merge serves a start, a disk that is mounted late and a restore. docs/admin.md says what they
+// the same merge serves a start, a disk that is mounted late and a restore. docs/wire.md says what they
 // hold.
 namespace tidemesh::os {
 

@@ -208,6 +208,9 @@ std::optional<std::vector<ExitId>> MapExits::last_borders(Ipv4 owner) {
     for (const uint32_t stop : stops.borders) {
       if (stop != 0 && stop < bpf::Stops::kIfUnknown) borders.push_back(stop % bpf::kExit);
     }
+    for (const uint32_t awaited : stops.awaited) {
+      if (awaited != 0) borders.push_back(awaited % bpf::kExit);
+    }
   }
   return borders;
 }

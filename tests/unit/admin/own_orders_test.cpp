@@ -1,4 +1,6 @@
 // Orders that a thief gave under the id of another member.
+#include <gtest/gtest-spi.h>
+
 #include "records/admission_order.hpp"
 #include "records/members.hpp"
 #include "support/lone_set.hpp"
@@ -187,6 +189,18 @@ TEST_F(UnderAMembersId, TheMembersOwnOutlastADiskThatIsLateOrIsLostAfterTheRevoc
   restart_portal({});
   meet();
   for (const int number : {1, 2}) EXPECT_EQ(minutes_left(desk->set, number), 120) << number;
+}
+
+using UnderAMembersIdExpectedToFail = UnderAMembersId;
+
+TEST_F(UnderAMembersIdExpectedToFail, TheMembersOwnOutlastADiskThatIsLostBeforeTheRevocation) {
+  admit(portal->set, visitor(1), 2h);
+  meet();
+  restart_portal({});
+  meet();
+  ASSERT_EQ(minutes_left(portal->set, 1), 120);
+  send_key();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(minutes_left(desk->set, 1), 120), "minutes_left");
 }
 
 TEST(OwnOrders, NoPhoneLosesItsAdmissionWhileManyAreGivenAgain) {

@@ -19,7 +19,8 @@ constexpr Mac kCyd{{2, 0, 0, 0, 0, 3}};
 
 TEST(WallTime, ReadsTimesAsPeopleWriteThem) {
   for (const char* text :
-       {"2027-01-05 13:00+01:00", "2027-01-05t08:30:00-0330", " 2027-01-05T12:00:00.000000z\r"})
+       {"2027-01-05 13:00+01:00", "2027-01-05t08:30:00-0330", " 2027-01-05T12:00:00.000000z\r",
+        "2027-01-05 12:00:00 UTC", "2027-01-05 12:00 GMT"})
     EXPECT_EQ(parse_wall_time(text), kNoon) << text;
   EXPECT_EQ(to_text(*parse_wall_time("2027-01-05T12:00:00.25Z")), "2027-01-05T12:00:00.250Z");
   for (const char* text :

@@ -73,6 +73,29 @@ TEST(SmallFragment, TakesAShortAckForFirmOnlyIfItIsTheTimeLeftOrAStopgapAfterASt
   EXPECT_TRUE(is_demoted(1s, 38, restart));
 }
 
+TEST(SmallFragment, TakesAnAckOfATentativeLengthForFirmOnlyAtARouterWhoseOwnDiskIsFaulty) {
+  const auto hangs = [](RouterIndex router) {
+    return fmt::format(R"({{"t": 10, "do": "disk", "routers": [{}], "state": "hung"}})", router) + "\n";
+  };
+  EXPECT_FALSE(is_demoted(1s, kTentative, hangs(0)));
+  EXPECT_TRUE(is_demoted(1s, kTentative, hangs(0), true));
+  EXPECT_TRUE(is_demoted(1s, kTentative - 1, hangs(0)));
+  EXPECT_TRUE(is_demoted(1s, kTentative, hangs(1)));
+  EXPECT_TRUE(
+      is_demoted(1s, kTentative, hangs(0) + R"({"t": 50, "do": "disk", "routers": [0], "state": "ok"})"));
+}
+
+TEST(AddressKept, DemandsARenewalAtAFaultyDiskIfANeighboursWorks) {
+  for (const bool neighbours_works : {false, true}) {
+    Trial trial(3, fmt::format(R"({{"t": 1, "do": "disk", "routers": [0, {}], "state": "hung"}})",
+                               neighbours_works ? 2 : 1));
+    trial.stands(-11s, 0, 0);
+    trial.acks(-10s, 0, 0, 60);
+    trial.sees(20s, 0, 0, Saw::request, Asking::renew).waiting = false;
+    EXPECT_EQ(says(trial, "ran out, unanswered"), neighbours_works);
+  }
+}
+
 TEST(LeaseSaved, ForbidsATentativeAckOfANamedAddressOnceTheRouterShouldKnowIt) {
   expect_deadline(25050ms, [](Duration second) {
     Trial trial(13, dies(19, kOwner));

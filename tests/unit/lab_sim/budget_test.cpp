@@ -40,7 +40,7 @@ struct Limit {
 
 constexpr std::array kBudget{
     Limit{kIdle, Effort::wake_ups, 18.5},     Limit{kIdle, Effort::frames_sent, 14.5},
-    Limit{kIdle, Effort::allocations, 52},    Limit{kRoaming, Effort::wake_ups, 30},
+    Limit{kIdle, Effort::allocations, 52},    Limit{kRoaming, Effort::wake_ups, 24.5},
     Limit{kRoaming, Effort::frames_sent, 18}, Limit{kRoaming, Effort::allocations, 135},
     Limit{kCut, Effort::wake_ups, 8'000},     Limit{kCut, Effort::frames_sent, 5'850},
     Limit{kCut, Effort::allocations, 38'500},

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <sstream>
 #include <utility>
@@ -52,11 +53,13 @@ class Bench : Engine {
  public:
   World world;
   Time now;
-  bool unready = false;    // no router says by itself that it is ready
-  bool mute = false;       // no router hears the phones
-  bool no_dhcp = false;    // requests go unanswered
-  bool refusing = false;   // the next request gets a NAK
-  bool ping_pong = false;  // packets for phones go to and fro between routers 0 and 1
+  bool unready = false;                            // no router says by itself that it is ready
+  bool mute = false;                               // no router hears the phones
+  bool no_dhcp = false;                            // requests go unanswered
+  bool refusing = false;                           // the next request gets a NAK
+  bool ping_pong = false;                          // packets for phones go to and fro between routers 0 and 1
+  int laps = 32;                                   // at most
+  std::function<uint16_t(const Packet&)> version;  // with which those are stamped, if they are
   std::vector<StationReport> station_reports;
   std::vector<std::pair<Duration, Buffer>> from_phones;
 
@@ -159,6 +162,23 @@ class Bench : Engine {
       forward(at, router, *packet, frame);
   }
 
+  // For IPv4.
+  void stamp(Buffer& frame, const Packet& packet) const {
+    constexpr size_t kIp = 14;
+    constexpr size_t kOption = kIp + 20;
+    const auto store = [&](size_t at, uint16_t value) {
+      frame[at] = value >> 8;
+      frame[at + 1] = value;
+    };
+    if (packet.wrapping.empty()) {
+      frame.insert(frame.begin() + kOption, {158, 8, 0, 0, 0x80, 0, 0, 1});
+      frame[kIp] += 2;
+      store(kIp + 2, frame.size() - kIp);
+    }
+    store(kOption + 2, version(packet));
+    set_ttl(frame, false, packet.ttl - 1);
+  }
+
   void forward(Time at, RouterIndex router, const Packet& packet, Bytes frame) {
     Buffer copy(frame.begin(), frame.end());
     set_ttl(copy, packet.v6, packet.ttl - 1);
@@ -172,8 +192,9 @@ class Bench : Engine {
     const Pool pool{scenario.pool, scenario.ipv6};
     const auto phone =
         holder(packet.v6 ? pool.address_of(packet.destination6).value_or(Ipv4{}) : packet.destination);
-    if (!phone) return;
+    if (!phone || (ping_pong && packet.ttl <= 64 - laps * 2)) return;
     const RouterIndex place = ping_pong ? 1 - router : places_[*phone];
+    if (ping_pong && version) stamp(copy, packet);
     place == router ? send(Port::access, *phone) : send(Port::radio, radio_mac(place));
   }
 

@@ -249,5 +249,21 @@ TEST(Radio, FindsALoopInTheFramesAndTimesIt) {
   EXPECT_NEAR(record.loops[0].last / 1ms, 1500, 10);
 }
 
+TEST(Radio, LetsAProbeCrossAgainOnlyOnceAndWithALaterVersion) {
+  const auto loops = [](int laps, int rise) {
+    Bench bench(district(R"("seconds": 2)",
+                         R"({"t": 0, "do": "flow", "phone": 0, "pps": 20, "bytes": 20, "seconds": 2})"));
+    bench.run_until(1s);
+    bench.ping_pong = true;
+    bench.laps = laps;
+    bench.version = [rise](const Packet& packet) { return 1000 - rise * packet.ttl; };
+    return bench.finish().loops.size();
+  };
+  EXPECT_EQ(loops(2, 1), 0);
+  EXPECT_GT(loops(2, 0), 0);
+  EXPECT_GT(loops(2, -1), 0);
+  EXPECT_GT(loops(3, 1), 0);
+}
+
 }  // namespace
 }  // namespace tidemesh::lab

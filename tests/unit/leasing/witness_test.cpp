@@ -17,7 +17,8 @@ TEST(Witness, EverySearchIsAnsweredThoughTooManyAreOpen) {
   Store store(context, node.table.clock(), {});
   Witness witness(context, audit, store, node.mesh);
   size_t answers = 0;
-  for (int search = 0; search < 3000; ++search) witness.find({}, [&](bool /*kept*/) { ++answers; });
+  for (int search = 0; search < 3000; ++search)
+    witness.find({}, [&](Witness::Saved /*saved*/) { ++answers; });
   context.timers.run(context.now += 1s);
   EXPECT_EQ(answers, 3000U);
 }

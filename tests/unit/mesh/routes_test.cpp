@@ -259,19 +259,6 @@ TEST(Routes, LeaveNoTrailThatLoopsThroughAPausedRouter) {
   EXPECT_EQ(net.next(2, dead), std::nullopt);
 }
 
-TEST(Routes, KnowThatADeadRouterWasNearby) {
-  MeshNetwork net(10);
-  net.line();
-  settle(net);
-  const RouterId dead = net.context(0).id;
-  const auto nearby = [&](size_t i) { return net[i].mesh.lost_nearby(net[i].mesh.find(dead).value()); };
-  EXPECT_FALSE(nearby(1));
-  net.kill(0);
-  net.run(3s);
-  EXPECT_TRUE(nearby(1) && nearby(5));
-  EXPECT_FALSE(nearby(7));
-}
-
 // How many searches meet a dead router is chance, so the storm's bound is for the mean.
 TEST(Routes, WakeRoutersSeldomEvenInAStorm) {
   constexpr uint64_t kSeeds = 6;

@@ -56,6 +56,24 @@ TEST(Stream, TheMiddleOfALongDistrictHurriesLikeItsEnds) {
   EXPECT_LT(batches_in_the_middle(2, 4s), 23U);
 }
 
+TEST(Stream, BulkDoublesTheHellosAndALongBatchDoesNot) {
+  MeshNetwork net(2);
+  net.line();
+  net.run(20s);
+  const auto frames_in_ten_seconds = [&](const auto& send) {
+    const uint64_t before = net.frames_received;
+    for (int second = 0; second < 10; ++second) {
+      send();
+      net.run(1s);
+    }
+    return net.frames_received - before;
+  };
+  // A rare batch goes by unicast, as a repair does.
+  EXPECT_LT(frames_in_ten_seconds([&] { net[0].step(200); }), 145U);
+  const auto bulk = [&] { net[0].mesh.send_bulk(*net[0].synced.begin(), Buffer(mesh::kMaxPayload)); };
+  EXPECT_GT(frames_in_ten_seconds(bulk), 155U);
+}
+
 TEST(Stream, NumbersGoPastSixteenBits) {
   MeshNetwork net(2);
   net.line({.loss = 0.2});

@@ -1,3 +1,7 @@
+#include <gtest/gtest-spi.h>
+
+#include "store/log.hpp"
+#include "table/claim.hpp"
 #include "unit/roaming/street.hpp"
 
 namespace tidemesh::roaming::test {
@@ -51,20 +55,53 @@ TEST_F(Challenges, ASleeperThatHasTakenAnotherLeaseGivesWayThoughItsRouterHasRes
 
 struct DualStackChallenges : Challenges {
   DualStackChallenges() : Challenges(true) {}
+  // Beyond the split it is idle, and so looks like a phone that has only IPv6.
+  void take_a_lease_for_a_prefix() {
+    winner->awake = false;
+    winner->on_ipv6_probe = [&] { send(*winner, answer_solicitation(winner->mac)); };
+    roam(*winner, 10);
+    send(*winner, solicit_router(winner->mac));
+    ASSERT_TRUE(run_until(15s, [&] { return !posts[10].router->leases(winner->mac).empty(); }));
+    ASSERT_NE(posts[10].router->leases(winner->mac).at(0).address, kShared);
+    winner->on_ipv6_probe = nullptr;
+  }
+  // Release 0.5.1 drew the whole nonce, so half of its leases seem to be only for a prefix.
+  void restart_the_winners_side_from_old_files() {
+    constexpr size_t kHighByteOfNonce = 28;
+    constexpr uint32_t kSpares = 4;
+    for (size_t index = 0; index < 10; ++index) {
+      Writer old;
+      store::write_header(old);
+      for (const Bytes entry : store::read(posts[index].disk).entries) {
+        const uint32_t kind = Reader(entry).u32();
+        Buffer changed(entry.begin(), entry.end());
+        if (kind == kShared.value) changed.at(kHighByteOfNonce) |= table::Claim::kForPrefix >> 8;
+        if (kind != kSpares) store::write_entry(old, changed);
+      }
+      posts[index].disk = old.take();
+      posts[index].copy.clear();
+      start(index);
+    }
+    run(15s);
+  }
 };
 
-// Beyond the split it is idle, and so looks like a phone that has only IPv6.
 TEST_F(DualStackChallenges, ASleeperKeepsItsAddressThoughItHasALaterLeaseForItsPrefix) {
-  winner->awake = false;
-  winner->on_ipv6_probe = [&] { send(*winner, answer_solicitation(winner->mac)); };
-  roam(*winner, 10);
-  send(*winner, solicit_router(winner->mac));
-  ASSERT_TRUE(run_until(15s, [&] { return !posts[10].router->leases(winner->mac).empty(); }));
-  ASSERT_NE(posts[10].router->leases(winner->mac).at(0).address, kShared);
-  winner->on_ipv6_probe = nullptr;
+  take_a_lease_for_a_prefix();
   merge();
   EXPECT_TRUE(lease(11, *winner).holder);
   EXPECT_GT(rival->thrown_off, 0);
+}
+
+using DualStackExpectedToFail = DualStackChallenges;
+
+TEST_F(DualStackExpectedToFail, ASleeperKeepsAnAddressFromTheLastReleaseBesideALaterLeaseForItsPrefix) {
+  winner->awake = false;
+  restart_the_winners_side_from_old_files();
+  ASSERT_EQ(lease(0, *winner).state, LeaseView::State::firm);
+  take_a_lease_for_a_prefix();
+  merge();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(rival_keeps_it()), "rival_keeps_it");
 }
 
 TEST_F(Challenges, AWinnerThatAnswersFromItsEarlierLeaseKeepsIt) {

@@ -288,6 +288,28 @@ TEST(Table, ALaterMoveWinsWithoutHavingHeardOfTheEarlier) {
   EXPECT_GT(second.outdated, 0);
 }
 
+TEST(Table, KeepsTheSumOfEachRoutersLocations) {
+  Replica first;
+  Replica second;
+  const auto expect_sum = [](const Table& table, size_t count) {
+    const std::vector<Move> moves = table.moves_after(kSelf, 0);
+    uint32_t sum = 0;
+    for (const Move& move : moves) sum += Table::checksum(move.address, move.version);
+    EXPECT_EQ(moves.size(), count);
+    EXPECT_EQ(table.sum_of(kSelf), sum);
+  };
+  for (const int phone : {0, 1, 2, 1}) first.table.publish_location(first.address(phone), 0);
+  expect_sum(first.table, 3);
+  EXPECT_EQ(first.table.moves_after(kSelf, 3).size(), 1U);
+  first.run(1s);
+  second.run(2s);
+  second.table.publish_location(second.address(2), 0);
+  second.send(first, kLocations);
+  expect_sum(first.table, 2);
+  first.run(first.context.settings.lease + 10min);
+  expect_sum(first.table, 0);
+}
+
 TEST(Table, EverythingIsFreedInTime) {
   Replica replica;
   replica.context.settings.lease = 60s;
