@@ -35,7 +35,7 @@ std::string refusal_of_radios(const Config& config) {
   }
   for (const std::string& socket : config.hostapd.value_or(sockets)) {
     if (!os::Hostapd::listens_at(socket)) continue;
-    const std::string fault = os::isolation_fault(os::interface_of(socket), config.hostapd_files);
+    const std::string fault = os::isolation_of(os::interface_of(socket), config.hostapd_files).fault;
     if (!fault.empty()) return fault + ", so its stations would be thrown off";
   }
   return {};

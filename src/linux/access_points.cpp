@@ -13,8 +13,8 @@ namespace tidemesh::os {
 namespace {
 
 constexpr Duration kSearch = 1s;
-constexpr Duration kReading = 30s;
-constexpr size_t kMaxLinks = 15;  // 802.11be's limit
+constexpr Duration kReading = 2s;  // while a radio's file is missing
+constexpr size_t kMaxLinks = 15;   // 802.11be's limit
 constexpr size_t kMaxExpected = 64;
 
 // A Wi-Fi 7 access point has a socket PATH_linkN for each of its links. Only those send events, although PATH
@@ -52,7 +52,7 @@ void AccessPoints::look_at(std::vector<std::string> paths, bool each) {
 }
 
 void AccessPoints::require_isolation(std::vector<std::string> files) {
-  if (files_ != files) next_reading_ = {};
+  if (files_ != files) std::ranges::for_each(sockets_, &Hostapd::judge_again);
   files_ = std::move(files);
 }
 
@@ -62,18 +62,20 @@ void AccessPoints::on_attached() {
 }
 
 void AccessPoints::read_files() {
-  const auto faults = std::make_shared<std::map<std::string, std::string>>();
+  const auto found = std::make_shared<std::map<std::string, Isolation>>();
   for (const Hostapd& socket : sockets_) {
-    if (socket.attached()) faults->try_emplace(interface_of(socket.path()));
+    if (socket.awaits_judging()) found->try_emplace(interface_of(socket.path()));
   }
-  if (faults->empty() || !files_) return;
-  const auto read = [faults, files = *files_] {
-    for (auto& [interface, fault] : *faults) fault = isolation_fault(interface, files);
+  const auto read = [found, files = files_.value()] {
+    for (auto& [interface, isolation] : *found) isolation = isolation_of(interface, files);
   };
-  reader_.start(read, [this, faults, attachments = attachments_](const std::string& /*error*/) {
+  reader_.start(read, [this, found, attachments = attachments_](const std::string& error) {
     // One that has started meanwhile may have read a later file.
-    if (attachments != attachments_) return;
-    for (Hostapd& socket : sockets_) socket.refuse((*faults)[interface_of(socket.path())]);
+    if (attachments != attachments_ || !error.empty()) return;
+    for (Hostapd& socket : sockets_) {
+      if (const auto own = found->find(interface_of(socket.path())); own != found->end())
+        socket.judge(own->second);
+    }
   });
 }
 
@@ -155,7 +157,8 @@ Time AccessPoints::poll(Time now) {
     report_neighbours();
     if (take_chore(now, next_airwaves_, Airwaves::kPeriod)) read_airwaves();
   }
-  if (!reader_.busy() && take_chore(now, next_reading_, kReading)) read_files();
+  const bool unjudged = files_ && std::ranges::any_of(sockets_, &Hostapd::awaits_judging);
+  if (unjudged && !reader_.busy() && take_chore(now, next_reading_, kReading)) read_files();
   if (programs_ != nullptr && programs_->renew_report_budget())
     std::ranges::for_each(sockets_, &Hostapd::list_soon);
   Time due = next_search_;

@@ -26,8 +26,7 @@ class AccessPoints final : Hostapd::Listener {
   // If `each` is false, one of the paths is enough, and the first is the likeliest: a bridge and its wired
   // ports have no hostapd.
   void look_at(std::vector<std::string> paths, bool each);
-  // Refuses a radio whose stations these files do not keep apart. They are read as each hostapd is attached,
-  // and now and then afterwards.
+  // Refuses a radio whose file does not keep its stations apart. `files` are as for isolation_of().
   void require_isolation(std::vector<std::string> files);
   // Keeps in that file where sockets have been found, so that a radio that is dead at a start is missed too.
   // It waits to read the file.

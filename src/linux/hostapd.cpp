@@ -6,7 +6,6 @@
 #include <cstring>
 
 #include "base/chore.hpp"
-#include "linux/hostapd_files.hpp"
 #include "linux/io/text.hpp"
 
 namespace tidemesh::os {
@@ -19,6 +18,11 @@ constexpr int kMissedPings = 3;
 constexpr Duration kRelist = 30s;
 constexpr size_t kMaxUnsent = 1024;
 constexpr int kMaxStations = 2007;  // 802.11's limit
+
+// hostapd does not say when it reads its file again, but it then forgets which stations it was told to deny.
+// So a verdict on that file is kept there, as an address that no station has. It also outlasts this daemon.
+constexpr std::string_view kMarkOfIsolation = "00:00:00:00:00:01";
+constexpr std::string_view kMarkOfRefusal = "00:00:00:00:00:02";
 
 // The suites of IEEE 802.11-2020, table 9-151, and its amendments, that have fast transitions.
 bool names_802_11r(std::string_view line) {
@@ -102,7 +106,7 @@ void Hostapd::close() {
   refusal_.clear();
   report_ = {};
   if (has_file_) unlink(own_path_.c_str());
-  attached_ = broken_ = disabled_ = false;
+  attached_ = broken_ = disabled_ = judged_ = keeps_marks_ = false;
   unanswered_ = 0;
 }
 
@@ -131,11 +135,21 @@ std::string Hostapd::problem() const {
   return disabled_ ? "its radio is disabled" : problem_;
 }
 
-void Hostapd::refuse(std::string why) {
-  if (why.empty() || !attached_ || !refusal_.empty()) return;
-  refusal_ = std::move(why);
-  log("hostapd at {}: {}", path_, problem());
+void Hostapd::judge(const Isolation& isolation) {
+  if (!awaits_judging()) return;
+  judged_ = isolation.known;
+  if (judged_ && keeps_marks_)
+    send(fmt::format("DENY_ACL ADD_MAC {}", isolation.fault.empty() ? kMarkOfIsolation : kMarkOfRefusal));
+  if (std::exchange(refusal_, isolation.fault) == isolation.fault) return;
+  log("hostapd at {}: {}", path_, refusal_.empty() ? "it keeps its stations apart" : problem());
   list_soon();
+}
+
+void Hostapd::on_marks(std::string_view denied) {
+  const auto has = [&](std::string_view mark) { return denied.find(mark) != std::string_view::npos; };
+  keeps_marks_ = true;
+  if (has(kMarkOfIsolation)) refusal_.clear();
+  judged_ = has(kMarkOfIsolation) || (judged_ && has(kMarkOfRefusal));
 }
 
 Time Hostapd::poll(Time now) {
@@ -165,6 +179,7 @@ Time Hostapd::keep_in_touch(Time now) {
     listing_wanted_ = true;
     // Before ATTACH is answered, a refusal of these cannot be taken for one of a listing.
     for (std::string& command : report_.check()) send(std::move(command));
+    send("DENY_ACL SHOW");
     send("ATTACH");
   }
   return due_;
@@ -181,6 +196,7 @@ void Hostapd::on_message(Time arrived, std::string_view text) {
   if (report_.on_answer(interface_of(path_), text)) return;
   // Until ATTACH is answered, a station is from a listing that has been given up.
   if (!listing_wanted_) return on_listing(arrived, text);
+  if (text.empty() || text.find(" VLAN_ID=") == to_string(Mac{}).size()) on_marks(text);
   if (trim(text) != "OK") return;
   if (!std::exchange(attached_, true)) {
     log("attached to hostapd at {}", path_);

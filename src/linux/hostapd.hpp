@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "core/host.hpp"
+#include "linux/hostapd_files.hpp"
 #include "linux/io/datagrams.hpp"
 #include "linux/io/event_loop.hpp"
 #include "linux/neighbour_report.hpp"
@@ -38,8 +39,11 @@ class Hostapd {
   void spare(Mac phone);
   Time read_until() const { return socket_ ? socket_->read_until() : kNever; }
   void list_soon() { next_listing_ = {}; }
-  // Throws its stations off until it is started again, since only then is it sure to read its file.
-  void refuse(std::string why);
+  // With a fault, its stations are thrown off. What is known stands until hostapd reads its file again.
+  void judge(const Isolation& isolation);
+  bool awaits_judging() const { return attached_ && !judged_; }
+  // For a refusal that may rest on the wrong file.
+  void judge_again() { judged_ &= refusal_.empty(); }
   void report_neighbours(const std::vector<roaming::Radio>& radios) { report_.want(radios); }
 
   const NeighbourReport& report() const { return report_; }
@@ -60,6 +64,7 @@ class Hostapd {
   void on_message(Time arrived, std::string_view text);
   void on_present(Time arrived, Mac station, StationEvent event);
   void on_status(std::string_view text);
+  void on_marks(std::string_view denied);
   void on_listing(Time arrived, std::string_view text);
   void on_event(Time arrived, std::string_view text);
 
@@ -74,6 +79,8 @@ class Hostapd {
   NeighbourReport report_;
   std::string problem_;
   std::string refusal_;
+  bool judged_ = false;
+  bool keeps_marks_ = false;
   bool disabled_ = false;
   bool has_file_ = false;
   bool attached_ = false;

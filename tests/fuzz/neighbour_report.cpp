@@ -1,4 +1,5 @@
-// Input: hostapd's answers, with a zero byte between each and the next. Each is also read as its file.
+// Input: hostapd's answers, with a zero byte between each and the next. Each is also read as its file,
+// and all as its command line.
 #include "linux/neighbour_report.hpp"
 
 #include <cassert>
@@ -8,6 +9,7 @@
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace tidemesh;
+  os::files_in_command({reinterpret_cast<const char*>(data), size});
   os::NeighbourReport report;
   report.want({{.ssid = "Town"}});
   for (const std::string_view answer : os::split({reinterpret_cast<const char*>(data), size}, '\0')) {

@@ -176,6 +176,32 @@ def test_a_radio_is_refused_until_hostapd_starts_with_a_file_that_keeps_stations
               lambda: not router.ctl("status")["faults"] and not point.has_dropped(phone), 2)
 
 
+def test_a_radio_is_judged_by_the_file_that_hostapd_has_read(net: Network) -> None:
+    router, _ = net.line(2)
+    net.start(router)
+    write_hostapd_file(router, "wlan0", isolates=False)  # a spare copy, where the daemon looks
+    own = "/run/elsewhere.conf"
+
+    def write(*lines: str) -> None:
+        lines += ("driver=none", "ctrl_interface=/var/run/hostapd", "")
+        router.run("sh", "-c", f"cat >{own}", stdin="\n".join(lines))
+
+    def faults_of_next_daemon() -> list[str]:
+        router.stop()
+        router.start()
+        wait_for("attachment", lambda: any(each["attached"] for each in router.ctl("status")["hostapd"]))
+        wait_for("a verdict", lambda: router.run("hostapd_cli -s /run -i wlan0 deny_acl show").strip())
+        return list(router.ctl("status")["faults"])
+
+    write("ap_isolate=1  # keep visitors apart")
+    hostapd = router.spawn("hostapd", "hostapd", "-i", "wlan0", own)
+    assert not faults_of_next_daemon()
+    write("interface=wlan0")
+    assert not faults_of_next_daemon()
+    hostapd.send(signal.SIGHUP)
+    assert [f"{own} lacks ap_isolate=1" in fault for fault in faults_of_next_daemon()] == [True]
+
+
 def test_each_dead_radio_is_a_fault_here_and_in_the_list_of_routers(net: Network) -> None:
     router, other = net.line(2)
     net.start(router, other)

@@ -36,6 +36,9 @@ struct ControlSocket {
       ++neighbour_commands;
       return neighbour_refusal;
     }
+    if (request == "DENY_ACL SHOW") return denied.value_or("UNKNOWN COMMAND\n");
+    if (request.starts_with("DENY_ACL ADD_MAC "))
+      denied.value() += fmt::format("{} VLAN_ID=0\n", request.substr(17));
     if (request == "UPDATE_BEACON") return "FAIL\n";  // as in a countdown to another channel
     if (request.starts_with("DEAUTHENTICATE ")) stations.erase(parse_mac(request.substr(15)).value());
     if (!request.starts_with("STA-")) return request == "PING" ? "PONG\n" : "OK\n";
@@ -55,6 +58,7 @@ struct ControlSocket {
   std::string details;  // of each
   std::string status = "UNKNOWN COMMAND\n";
   std::string neighbour_refusal;
+  std::optional<std::string> denied = "";  // which a reload clears
   int neighbour_commands = 0;
   bool can_list = true;
 };
@@ -155,8 +159,27 @@ TEST(HostapdFiles, EachNetworkHasItsOwnLastSetting) {
       ElementsAre(Pair("guest", true), Pair("more", true), Pair("staff", false), Pair("undone", false)));
 }
 
-struct Isolation : AccessPointsTest {
-  Isolation() { points_.require_isolation({folder_ + "*.conf"}); }
+TEST(HostapdFiles, TheValueIsReadAsHostapdReadsIt) {
+  const auto isolates = [](const std::string& value) {
+    return isolation_in("interface=a\nap_isolate=" + value).at("a");
+  };
+  for (const char* on : {"1  # keep visitors apart", "1#", " 1", "+1", "01", "2"})
+    EXPECT_TRUE(isolates(on)) << on;
+  for (const char* off : {"0 # 1", "", "yes", "\"1\"", "-1", "256"}) EXPECT_FALSE(isolates(off)) << off;
+}
+
+TEST(HostapdFiles, TheCommandLineNamesFilesAndTheirInterfaces) {
+  std::string command = "hostapd -BP pid -f log -ia,b one -d two three -b phy0:four -g global ";
+  std::ranges::replace(command, ' ', '\0');
+  using File = HostapdFile;
+  EXPECT_THAT(files_in_command(command),
+              ElementsAre(File{"one", "a"}, File{"two", "b"}, File{"three"}, File{"four"}));
+  EXPECT_THAT(isolation_in("interface=x\nap_isolate=1\nbss=y", "a"),
+              ElementsAre(Pair("a", true), Pair("y", false)));
+}
+
+struct Judging : AccessPointsTest {
+  Judging() { points_.require_isolation({folder_ + "*.conf"}); }
 
   void write(const std::string& name, const std::string& text) const {
     std::ofstream(folder_ + name) << text;
@@ -165,13 +188,20 @@ struct Isolation : AccessPointsTest {
     return points_.faults([](const std::string&) { return false; });
   }
   // The files are read by another thread.
-  void run_until_refused() {
-    for (const Time end = now() + 30s; faults().empty() && now() < end;) run();
+  void run_until(const std::function<bool()>& done) {
+    for (const Time end = now() + 30s; !done() && now() < end;) run();
     run(2);
+  }
+  void run_until_refused() {
+    run_until([&] { return !faults().empty(); });
+  }
+  void run_until_judged() {
+    run(31);
+    run_until([&] { return !points_.sockets().front().awaits_judging(); });
   }
 };
 
-TEST_F(Isolation, ADaemonThatAttachesInACountdownThrowsNobodyOff) {
+TEST_F(Judging, ADaemonThatAttachesInACountdownThrowsNobodyOff) {
   write("a.conf", "interface=wlan0\nap_isolate=1\n");
   ControlSocket& radio = start("wlan0");
   radio.stations = {kPhone};
@@ -182,7 +212,7 @@ TEST_F(Isolation, ADaemonThatAttachesInACountdownThrowsNobodyOff) {
   EXPECT_THAT(faults(), IsEmpty());
 }
 
-TEST_F(Isolation, OnlyTheRadioWhoseFileLacksItLosesItsStations) {
+TEST_F(Judging, OnlyTheRadioWhoseFileLacksItLosesItsStations) {
   write("a.conf", "interface=wlan0\nap_isolate=1\nbss=wlan1\n");
   ControlSocket& sound = start("wlan0");
   ControlSocket& open = start("wlan1");
@@ -203,11 +233,59 @@ TEST_F(Isolation, OnlyTheRadioWhoseFileLacksItLosesItsStations) {
   EXPECT_THAT(open.stations, IsEmpty());
 }
 
-TEST_F(Isolation, ARadioThatNoFileNamesIsRefused) {
+TEST_F(Judging, ARadioThatNoFileNamesIsRefused) {
   write("a.conf", "interface=wlan1\nap_isolate=1\n");
   start("wlan0_link0");
   run_until_refused();
   EXPECT_THAT(faults(), ElementsAre(testing::ContainsRegex("no file of hostapd_files .* for wlan0,")));
+}
+
+TEST_F(Judging, WhatBecomesOfTheFilesSaysNothingOfAHostapdThatHasNotReadThem) {
+  write("a.conf", "interface=wlan0\nap_isolate=1\n");
+  ControlSocket& radio = start("wlan0");
+  radio.stations = {kPhone};
+  run_until_judged();
+  write("spare.conf", "interface=wlan0\n");
+  std::filesystem::remove(folder_ + "a.conf");
+  run_until_judged();
+  // It stalls, and so is attached anew, as it would be by the next daemon.
+  for (int second = 0; second < 5; ++second) points_.poll(clock_ += 1s);
+  ASSERT_FALSE(points_.sockets().front().attached());
+  run_until_judged();
+  EXPECT_THAT(radio.stations, ElementsAre(kPhone));
+  EXPECT_THAT(faults(), IsEmpty());
+}
+
+TEST_F(Judging, AHostapdWithNoListOfDeniedStationsIsJudgedOnce) {
+  write("a.conf", "interface=wlan0\nap_isolate=1\n");
+  start("wlan0").denied.reset();
+  run_until_judged();
+  write("a.conf", "interface=wlan0\n");
+  run_until_judged();
+  EXPECT_THAT(shown(), ElementsAre(Pair("wlan0", "attached")));
+}
+
+TEST_F(Judging, EachReloadIsJudged) {
+  ControlSocket& radio = start("wlan0");
+  for (const int value : {1, 0, 1}) {
+    write("a.conf", fmt::format("interface=wlan0\nap_isolate={}\n", value));
+    radio.denied = "";
+    run_until_judged();
+    radio.stations = {kPhone};
+    radio.tell("AP-STA-CONNECTED", kPhone);
+    run();
+    EXPECT_EQ(faults().empty(), value == 1);
+    EXPECT_EQ(radio.stations.size(), value);
+  }
+}
+
+TEST_F(Judging, ARefusalForAMissingFileEndsWhenTheFileIsBack) {
+  start("wlan0");
+  run_until_refused();
+  write("a.new", "interface=wlan0\nap_isolate=1\n");
+  std::filesystem::rename(folder_ + "a.new", folder_ + "a.conf");
+  run_until_judged();
+  EXPECT_THAT(faults(), IsEmpty());
 }
 
 TEST_F(AccessPointsTest, EachLinkOfAWiFi7AccessPointIsHeardAsItAppears) {
