@@ -1,5 +1,7 @@
 # Ask the winner's router before any refusal
 
+Since 0.7 [only a RELEASE makes a winner give way](bugs/guess-ends-a-lease.md). This is the design before that.
+
 ## The problem
 
 Seven known faults had one form: a lease that nobody used beat one in use. Four mechanisms guessed whether a winner was in use, each from one router's memory or clock.

@@ -58,8 +58,6 @@ enum class Topic : uint8_t {
   quiet,
   peers = 64,
   namesake = 72,
-  ask_clock = 76,
-  clock_says,
   radios = 80,
   unlisted = 88,
   ask_idle,

@@ -42,12 +42,6 @@ const Landmarks::Landmark* Landmarks::find(table::Era era) const {
   return found != landmarks_.end() ? &*found : nullptr;
 }
 
-std::optional<Duration> Landmarks::began(table::Era era) const {
-  const Landmark* landmark = find(era);
-  if (landmark == nullptr || !landmark->time.synchronised) return std::nullopt;
-  return landmark->time.wall - table::Ticks(landmark->reading.stamp);
-}
-
 std::optional<Duration> Landmarks::time_to(table::Reading deadline, const OutsideTime& time) const {
   const Landmark* landmark = find(deadline.era);
   const auto passed = landmark != nullptr ? time.since(landmark->time) : std::nullopt;

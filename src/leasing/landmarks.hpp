@@ -19,8 +19,6 @@ class Landmarks {
 
   // Across a boot this goes by the wall clock.
   std::optional<Duration> time_to(table::Reading deadline, const OutsideTime& time) const;
-  // The wall clock's time when that era's clock read 0, if a time service vouched for it.
-  std::optional<Duration> began(table::Era era) const;
   // Those of the clock's former eras that ran in this boot. Their leases are cut short on every router and
   // for good, so no wall clock is trusted with that.
   std::vector<table::Clock::FormerEra> date(const table::Clock& clock, Time now,

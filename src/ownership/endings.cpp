@@ -31,6 +31,15 @@ void give_up(Environment& env, const Claim& record) {
   env.publish(ending);
 }
 
+void release(Environment& env, const Claim& record) {
+  if (record.yields()) return;
+  // This first, so that no table or disk shows the address as free.
+  const Claim remnant = released(record, env.reading_at(record.until));
+  env.note(remnant);
+  env.publish(remnant);
+  give_up(env, record);
+}
+
 }  // namespace
 
 void revoke(Environment& env, Mac phone, Ipv4 address) {
@@ -49,35 +58,23 @@ void decline(Environment& env, Mac phone, Ipv4 address, Stamp heard) {
 }
 
 void release(Environment& env, Mac phone, Ipv4 address) {
-  for (const Claim& record : live_claims(env, phone, address)) {
-    if (record.yields()) continue;
-    // This first, so that no table or disk shows the address as free.
-    const Claim remnant = released(record, env.reading_at(record.until));
-    env.note(remnant);
-    env.publish(remnant);
-    give_up(env, record);
-  }
+  for (const Claim& record : live_claims(env, phone, address)) release(env, record);
 }
 
-bool seems_unused(const table::ClaimList& records, Ipv4 address, Time now) {
-  const auto held = [&](const Claim& record) { return record.live(now) && !record.yields(); };
-  const auto replaced = [&](const Claim& lease) {
-    // Time stood still on a disk, so a recalled lease seems granted later than it was.
-    return std::ranges::any_of(records, [&](const Claim& other) {
-      return held(other) && other.address != address && other.granted() > lease.granted() &&
-             (lease.for_prefix() || !other.for_prefix()) &&
-             (other.running() || other.renewed > lease.renewed);
-    });
+std::optional<bool> let_go(const table::ClaimList& records, const Claim& claim, Time now) {
+  const table::Standing standing(records, claim.phone, now);
+  if (standing.own && !standing.own->yields())
+    return standing.renewed < claim.renewed ? std::nullopt : std::optional(false);
+  const auto shows_it = [&](const Claim& record) {
+    return record.same_claim(claim) && record.renewed >= claim.renewed && (record.ended() || record.yields());
   };
-  return std::ranges::all_of(records, [&](const Claim& record) {
-    return record.address != address || !held(record) || replaced(record);
-  });
+  return std::ranges::any_of(records, shows_it) ? std::optional(true) : std::nullopt;
 }
 
 void give_way(Environment& env, Mac winner, Ipv4 address, Mac challenger) {
-  release(env, winner, address);
+  release(env, env.standing(winner, address).own.value());
   if (const table::Standing standing = env.standing(challenger, address);
-      !standing.barred() || standing.rival.value().phone != winner)
+      !standing.barred() || standing.rival.value().phone != winner || !standing.rival->yields())
     return;
   for (const Claim& record : live_claims(env, winner, address)) give_up(env, record);
 }

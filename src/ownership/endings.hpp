@@ -15,12 +15,13 @@ void decline(Environment& env, Mac phone, Ipv4 address, Stamp heard);
 // replaced by one that lasts as long, but loses to any other and is not firm.
 void release(Environment& env, Mac phone, Ipv4 address);
 
-// Of one phone's records: whether it has released that address, or has since been granted another. A
-// new prefix shows nothing of the address that it uses for IPv4.
-bool seems_unused(const table::ClaimList& records, Ipv4 address, Time now);
+// Whether a router's records of the address show that the claim has been released or has ended, and that its
+// phone has no other there. Nothing if that router is behind. Silence, a later lease and a wall clock show
+// nothing: the phone may be asleep, may never have heard of that lease, and the clock may be wrong.
+std::optional<bool> let_go(const table::ClaimList& records, const Claim& claim, Time now);
 
-// The winner has failed a challenge. Its claim is released, which can be undone. It is ended only if it would
-// still bar the challenger, whose lease may be beyond a split.
+// The winner's best claim has been let go. It is released here too, and ended only if it would still bar the
+// challenger, whose lease may be beyond a split.
 void give_way(Environment& env, Mac winner, Ipv4 address, Mac challenger);
 
 }  // namespace tidemesh::ownership

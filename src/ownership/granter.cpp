@@ -81,12 +81,9 @@ bool renews_firm(const Environment& env, const Standing& standing) {
 
 // A claim that may have ended, unknown to this router or to the disk that recalled it, is not continued.
 uint16_t nonce_for(Environment& env, const LeaseRequest& request, const std::optional<Claim>& own) {
-  const bool for_prefix = !request.by_dhcp() && (!own || own->for_prefix());
-  const bool fresh =
-      (request.has_no_lease() || (own && (own->recalled() || own->for_prefix() != for_prefix))) &&
-      env.keeps(Safeguard::fresh_nonce) && may_claim_another(env, request.phone);
-  if (own && !fresh) return own->nonce;
-  return (env.random(1 << Claim::kNonceBits) & ~Claim::kForPrefix) | (for_prefix ? Claim::kForPrefix : 0);
+  const bool fresh = (request.has_no_lease() || (own && own->recalled())) &&
+                     env.keeps(Safeguard::fresh_nonce) && may_claim_another(env, request.phone);
+  return own && !fresh ? own->nonce : env.random(1 << Claim::kNonceBits);
 }
 
 // How long a phone can wait before it loses its lease. One that renews has half of that at most, whatever the
@@ -105,7 +102,7 @@ Duration patience_of(const Environment& env, const LeaseRequest& request, const 
   return has_deadline && time > kShortestWait ? time * 3 / 5 : Duration::max();
 }
 
-// A phone that takes any address would otherwise lose its own to a lease that nobody uses.
+// A phone that takes any address would otherwise lose its own to a lease that has been released.
 Duration challenge_rivals(Environment& env, const LeaseRequest& request) {
   if (!request.takes_any()) return env.challenge(request.phone, request.address.value());
   Duration wait{};

@@ -48,8 +48,7 @@ class Router::Parts final : babel::Speaker::Listener,
   table::Formation formation;
   table::Readiness readiness;
   table::Audit audit;
-  table::Eras eras{context, table, flood, mesh,
-                   [this](table::Era era) { return store.landmarks().began(era); }};
+  table::Eras eras{context, table, flood, mesh};
 
   leasing::Store store;
   leasing::Masks masks{context, table, flood, mesh, store};
@@ -63,8 +62,7 @@ class Router::Parts final : babel::Speaker::Listener,
   roaming::Heirs heirs{context, mesh, speaker};
   roaming::Handover handover;
   roaming::Presence presence;
-  roaming::Challenges challenges{
-      context, table, eras, mesh, server, leases, std::bind_front(&roaming::Presence::names, &presence)};
+  roaming::Challenges challenges{context, table, mesh, leases, presence};
   roaming::NextRadios next_radios{context, mesh};
   uint32_t admin_messages = 0;
 
@@ -148,7 +146,6 @@ class Router::Parts final : babel::Speaker::Listener,
   void on_sighting(Mac phone, std::optional<Ipv4> address, access::Sighting how, access::Medium medium,
                    Time arrived) override {
     context.arrived = arrived;
-    if (address) challenges.on_sighting(phone, *address);
     presence.on_sighting(phone, address, how, medium, arrived);
   }
   void request(const access::LeaseRequest& request) override {

@@ -20,8 +20,6 @@ struct Claim {
   // `lent` marks a steward's loan on its own disk, and never enters the table.
   enum class State : uint8_t { tentative, firm, declined, revoked, lent };
   static constexpr int kNonceBits = 12;
-  // The one bit of a nonce that is not drawn. No DHCP exchange is behind the claim, only its IPv6 prefix.
-  static constexpr uint16_t kForPrefix = 1 << (kNonceBits - 2);
   static constexpr int kLengthBits = 20;
   static_assert(kLongestLease.count() < 1 << kLengthBits);
   static constexpr Stamp kGivenUp = 1;  // as an `ended_at`. No router revokes a lease so early.
@@ -54,7 +52,6 @@ struct Claim {
   bool running() const { return !recalled() && !doubted; }
   // Its phone has released it, and a record that yields has taken its place.
   bool given_up() const { return state == State::revoked && ended_at == kGivenUp; }
-  bool for_prefix() const { return (nonce & kForPrefix) != 0; }
   // No claim has a lower rank.
   bool yields() const { return state == State::tentative && doubted; }
   Time lapses() const { return until - kRest; }

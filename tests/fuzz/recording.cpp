@@ -218,14 +218,13 @@ Recording record(Mode mode) {
   // Questions about a lease that is in use, about one that has been released, and about their admissions.
   mesh.hear(0, Dhcp{.type = DhcpType::release, .from = phone(1), .ciaddr = address(11)}.frame());
   for (const uint16_t number : {0, 1}) {
-    const roaming::Challenge challenge{address(10 + number), phone(number), 1, false, true};
+    const roaming::Challenge challenge{
+        {.address = address(10 + number), .renewed = 1, .phone = phone(number)}};
     for (const Buffer& letter :
          {encode(challenge), encode(roaming::Ruling{challenge, true}),
-          encode(roaming::Outbid{.address = challenge.address, .version = 999, .held_at_age = 9s}),
-          encode(roaming::Conceded{challenge.address, 999}),
-          encode(ownership::AskQuiet{1, challenge.address, phone(2)}), encode(ownership::Quiet{1, 9s}),
-          encode(roaming::AskClock{challenge.address, challenge.winner, {1, 9}}),
-          encode(roaming::ClockSays{challenge.address, challenge.winner, true}),
+          encode(roaming::Outbid{.address = challenge.winner.address, .version = 999, .held_at_age = 9s}),
+          encode(roaming::Conceded{challenge.winner.address, 999}),
+          encode(ownership::AskQuiet{1, challenge.winner.address, phone(2)}), encode(ownership::Quiet{1, 9s}),
           encode(admin::SecondCopy::Keep{number,
                                          admin::Replicator::Place::of(records::admission_of(phone(number)))}),
           encode(admin::SecondCopy::Kept{number})}) {

@@ -58,6 +58,8 @@ set(unready_renewal --apart --stranded --rebooted --unready --unlisted --request
 holds(unready_renewal ${unready_renewal})
 set(challenge_after_a_release --resident --requests 2 --releases 1 --challenges 1)
 holds(challenge_after_a_release ${challenge_after_a_release} --stale-requests 1)
+holds(challenge_beside_an_unheard_grant --requests 2 --offers 1 --stale-requests 1 --waits 1 --challenges 1)
+holds(challenge_by_a_lagging_clock --resident --unlisted --apart --rebooted --requests 1 --releases 1 --challenges 1)
 holds(challenge_in_a_split --apart --stranded --requests 1 --stale-requests 1 --releases 1 --challenges 1)
 
 function(fails_without safeguard)

@@ -341,24 +341,26 @@ void Steps::of_phone(Index index, Index at) const {
        &Budget::late_declines);
 }
 
-// The ruling goes by this router's own table, which may be further behind than that of the winner's router.
+// Any router in reach may be asked, however far behind it is.
 void Steps::of_challenger(Index index, Index at) const {
   if (world_.left.challenges == 0) return;
-  for (uint32_t number = 0; number < kAddresses; ++number) {
-    const Ipv4 address = address_at(number);
-    World scratch = world_;
-    const Turn view(scratch, bounds_, at);
-    const table::Standing standing = view.standing(mac_of(index), address);
-    if (!standing.barred()) continue;
-    const Mac winner = standing.rival.value().phone;
-    if (!ownership::seems_unused(view.claims_of(winner), address, world_.now)) continue;
+  World scratch = world_;
+  for (uint32_t number = 0; number < kAddresses * kRouters; ++number) {
+    const Ipv4 address = address_at(number % kAddresses);
+    const Index judge = number / kAddresses;
+    const table::Standing standing = Turn(scratch, bounds_, at).standing(mac_of(index), address);
+    if (!standing.barred() || !world_.joined(at, judge)) continue;
+    const Claim winner = standing.rival.value();
+    if (ownership::let_go(Turn(scratch, bounds_, judge).claims_at(address), winner, world_.now) != true)
+      continue;
     take(
-        {"phone {} challenges a silent winner at router {}", index, at},
+        {"phone {} challenges a winner at router {}", index, at},
         [&](World& next) {
           Turn turn(next, bounds_, at);
-          ownership::give_way(turn, winner, address, mac_of(index));
-          if (const auto rival = turn.standing(mac_of(index), address);
-              rival.barred() && rival.rival.value().phone == winner)
+          ownership::give_way(turn, winner.phone, address, mac_of(index));
+          if (const auto after = turn.standing(mac_of(index), address);
+              after.barred() && after.rival->phone == winner.phone &&
+              (after.rival->yields() || after.rival->same_claim(winner)))
             next.fault = "13: a winner that gave way still bars its challenger";
         },
         &Budget::challenges);

@@ -26,7 +26,7 @@ struct Budget {
   uint8_t releases = 0;
   uint8_t late_releases = 0;  // a RELEASE waits in its router, while all else goes on
   uint8_t late_declines = 0;
-  uint8_t challenges = 0;    // a winner that seems unused gives way, whether or not its phone is only asleep
+  uint8_t challenges = 0;    // a winner that has been let go gives way
   uint8_t timeouts = 0;      // a short timer fires, however little time has passed
   uint8_t recalls = 0;       // a steward's Recall is not lost
   uint8_t rejoins = 0;       // a steward asks a router that is back from a split. No invariant rests on that.

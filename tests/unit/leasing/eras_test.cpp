@@ -306,14 +306,13 @@ struct OneClock : DeadLease {
   uint32_t boot = 1;
 };
 
-TEST_F(OneClock, MakesADeadLeaseYieldOnceItIsSynchronisedAgain) {
-  Phone& next = meet_a_rival_after(2h);
+TEST_F(OneClock, EndsNoLeaseOnceItIsSynchronisedAgain) {
+  meet_a_rival_after(2h);
   synchronised = true;
   run(10s);
-  ASSERT_TRUE(lease(0, *gone).holder) << "a bystander's clock counts for nothing";
   roam(*gone, 9);
   run(3s);
-  for (size_t index = 0; index < posts.size(); ++index) EXPECT_TRUE(lease(index, next).holder) << index;
+  for (size_t index = 0; index < posts.size(); ++index) EXPECT_TRUE(lease(index, *gone).holder) << index;
 }
 
 TEST_F(OneClock, RenewsNoDeadLeaseAsFirmInASmallFragment) {
@@ -355,7 +354,7 @@ TEST_F(OneClock, ShortensNoRunningLeaseThoughTheWallClockJumps) {
 // The firm lease's phone sleeps through the merge at router 9, and its rival is at router 0.
 struct WrongClocks : OneClock, testing::WithParamInterface<std::set<size_t>> {};
 
-TEST_P(WrongClocks, AmongRightOnesCostNoFirmLeaseItsAddress) {
+TEST_P(WrongClocks, CostNoFirmLeaseItsAddress) {
   for (size_t index = 0; index < posts.size(); ++index) {
     posts[index].clock = [this, index] {
       const Duration error = GetParam().contains(index) ? wall_error : 0s;
@@ -375,10 +374,12 @@ TEST_P(WrongClocks, AmongRightOnesCostNoFirmLeaseItsAddress) {
   EXPECT_TRUE(lease(9, *gone).holder);
 }
 
-INSTANTIATE_TEST_SUITE_P(AtEitherPhonesRouterOrBoth, WrongClocks,
-                         testing::ValuesIn(std::vector<std::set<size_t>>{{0}, {9}, {0, 9}, {0, 7, 8, 9}}));
+INSTANTIATE_TEST_SUITE_P(AtEitherPhonesRouterOrEverywhere, WrongClocks,
+                         testing::ValuesIn(std::vector<std::set<size_t>>{
+                             {0}, {9}, {0, 9}, {0, 7, 8, 9}, {0, 1, 2, 3, 4, 5, 6, 7, 8, 9}}));
 
-// In a split, a firm lease runs out during a power cut, and its rival's does not.
+// In a split, a firm lease runs out during a power cut, and its rival's does not. Clocks that are ahead would
+// say the same of a running lease, so the rival is renumbered.
 struct RightClocks : Street {
   RightClocks() : Street(12) {
     configure = [](Settings& chosen) { chosen.lease = 2min; };
@@ -414,46 +415,45 @@ struct RightClocks : Street {
     black_out_the_first(posts.size(), 22s);
     mend(9);
   }
+  void expect_that_the_rival_gets_another_address() {
+    const Ipv4 shared = rival->address;
+    rival->acks = 0;
+    send(*rival, Dhcp{.type = DhcpType::discover, .from = rival->mac, .options = {{80, {}}}}.frame());
+    ASSERT_TRUE(run_until(10s, [&] { return rival->acks == 1; }));
+    run(5s);
+    for (const Post& post : posts) {
+      std::vector<LeaseView> held = post.router->leases(rival->mac);
+      std::erase_if(held, [](const LeaseView& view) { return !view.holder; });
+      ASSERT_EQ(held.size(), 1U);
+      EXPECT_NE(held[0].address, shared);
+    }
+  }
 
   uint32_t boot = 1;
   Phone* rival = nullptr;
 };
 
-TEST_F(RightClocks, LetNoDeadLeaseThrowItsRivalOff) {
+TEST_F(RightClocks, LeaveADeadLeaseItsAddressAndItsRivalIsTold) {
   merge_in_the_dark();
   run(3s);
   roam(*rival, 11);
   run(10s);
-  EXPECT_EQ(rival->deauthentications, 0);
-  EXPECT_TRUE(hosts(11, *rival));
+  EXPECT_GT(rival->deauthentications, 0);
+  EXPECT_FALSE(hosts(11, *rival));
+  expect_that_the_rival_gets_another_address();
 }
 
-TEST_F(RightClocks, OutvoteThoseThatAreBehind) {
+TEST_F(RightClocks, LeaveADeadLeaseItsAddressThoughItsRivalAsksBeforeItsRouterIsReady) {
   merge_in_the_dark();
-  for (const size_t index : {0, 1, 5, 10})
-    posts[index].clock = [this] {
-      return OutsideTime{now().time_since_epoch() - 1min, true, boot, now().time_since_epoch()};
-    };
-  run(3s);
-  roam(*rival, 11);
-  run(10s);
-  EXPECT_EQ(rival->thrown_off, 0);
-  EXPECT_TRUE(hosts(11, *rival));
-}
-
-TEST_F(RightClocks, LetNoDeadLeaseRenumberARivalThatAsksBeforeItsRouterIsReady) {
-  merge_in_the_dark();
-  rival->acks = 0;
   run(3s);
   send(*rival, Dhcp{.type = DhcpType::discover, .from = rival->mac, .options = {{80, {}}}}.frame());
   ASSERT_FALSE(posts[11].router->status().ready);
-  run(10s);
-  EXPECT_EQ(rival->acks, 1);
-  EXPECT_TRUE(hosts(11, *rival));
+  run(4s);
+  expect_that_the_rival_gets_another_address();
 }
 
 // The first power cut begins an era of which the rival's router has no landmark.
-TEST_F(RightClocks, LetNoDeadLeaseOfAnotherEraBeatItsRival) {
+TEST_F(RightClocks, LeaveADeadLeaseOfAnotherEraItsAddress) {
   black_out_the_first(10, 2s);
   run(20s);
   grant_twice();
@@ -461,8 +461,8 @@ TEST_F(RightClocks, LetNoDeadLeaseOfAnotherEraBeatItsRival) {
   run(10s);
   mend(9);
   run(10s);
-  EXPECT_TRUE(lease(11, *rival).holder);
-  EXPECT_EQ(rival->thrown_off, 0);
+  EXPECT_FALSE(lease(11, *rival).holder);
+  expect_that_the_rival_gets_another_address();
 }
 
 // A router that starts alone, with no clock, cannot tell how long it was off.

@@ -45,9 +45,11 @@ TEST_F(Releases, DeliveryStopsUntilThePhoneIsHeardAgain) {
   EXPECT_TRUE(run_until(1s, [&] { return hosts(0, guest); }));
 }
 
-TEST_F(Releases, TheLeaseIsKeptForThePhoneAndFromOthersUntilItRunsOut) {
+TEST_F(Releases, TheLeaseIsKeptForThePhoneAndFromOthersWhileItUsesIt) {
   Phone& guest = join(1, address(500), 0);
   release(guest);
+  run(1s);
+  greet(guest);
   run(5min);
   Phone& other = stranger(2, guest.address);
   other.at = 3;

@@ -1,7 +1,4 @@
-#include <gtest/gtest-spi.h>
-
 #include "store/log.hpp"
-#include "table/claim.hpp"
 #include "unit/roaming/street.hpp"
 
 namespace tidemesh::roaming::test {
@@ -27,6 +24,11 @@ struct Challenges : Street {
   bool rival_keeps_it() const {
     return rival->thrown_off == 0 && hosts(11, *rival) && lease(0, *rival).holder;
   }
+  void expect_that_the_winner_stands() const {
+    for (size_t index = 0; index < posts.size(); ++index)
+      EXPECT_TRUE(lease(index, *winner, kShared).holder) << index;
+    EXPECT_GT(rival->thrown_off, 0);
+  }
   void take_another_lease() {
     join(1, address(700), 3);
     run(1s);
@@ -44,7 +46,18 @@ TEST_F(Challenges, ASleeperWithOneLeaseKeepsIt) {
   EXPECT_GT(rival->thrown_off, 0);
 }
 
-TEST_F(Challenges, ASleeperThatHasTakenAnotherLeaseGivesWayThoughItsRouterHasRestarted) {
+// It may never have heard of the later lease, or that may be its clone's.
+TEST_F(Challenges, ASleeperKeepsItThoughItHasALaterLease) {
+  take_another_lease();
+  winner->awake = false;
+  start(3);
+  run(10s);
+  merge();
+  expect_that_the_winner_stands();
+}
+
+TEST_F(Challenges, ASleeperThatHasReleasedItGivesWayThoughItsRouterHasRestarted) {
+  send(*winner, Dhcp{.type = DhcpType::release, .from = winner->mac, .ciaddr = kShared}.frame());
   take_another_lease();
   winner->awake = false;
   start(3);
@@ -65,7 +78,7 @@ struct DualStackChallenges : Challenges {
     ASSERT_NE(posts[10].router->leases(winner->mac).at(0).address, kShared);
     winner->on_ipv6_probe = nullptr;
   }
-  // Release 0.5.1 drew the whole nonce, so half of its leases seem to be only for a prefix.
+  // In 0.6.0 one bit of the nonce marked a lease that was only for a prefix. Release 0.5.1 drew it.
   void restart_the_winners_side_from_old_files() {
     constexpr size_t kHighByteOfNonce = 28;
     constexpr uint32_t kSpares = 4;
@@ -75,7 +88,7 @@ struct DualStackChallenges : Challenges {
       for (const Bytes entry : store::read(posts[index].disk).entries) {
         const uint32_t kind = Reader(entry).u32();
         Buffer changed(entry.begin(), entry.end());
-        if (kind == kShared.value) changed.at(kHighByteOfNonce) |= table::Claim::kForPrefix >> 8;
+        if (kind == kShared.value) changed.at(kHighByteOfNonce) |= 4;
         if (kind != kSpares) store::write_entry(old, changed);
       }
       posts[index].disk = old.take();
@@ -93,15 +106,13 @@ TEST_F(DualStackChallenges, ASleeperKeepsItsAddressThoughItHasALaterLeaseForItsP
   EXPECT_GT(rival->thrown_off, 0);
 }
 
-using DualStackExpectedToFail = DualStackChallenges;
-
-TEST_F(DualStackExpectedToFail, ASleeperKeepsAnAddressFromTheLastReleaseBesideALaterLeaseForItsPrefix) {
+TEST_F(DualStackChallenges, ASleeperKeepsAnAddressFromTheLastReleaseBesideALaterLeaseForItsPrefix) {
   winner->awake = false;
   restart_the_winners_side_from_old_files();
   ASSERT_EQ(lease(0, *winner).state, LeaseView::State::firm);
   take_a_lease_for_a_prefix();
   merge();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(rival_keeps_it()), "rival_keeps_it");
+  expect_that_the_winner_stands();
 }
 
 TEST_F(Challenges, AWinnerThatAnswersFromItsEarlierLeaseKeepsIt) {
@@ -112,12 +123,14 @@ TEST_F(Challenges, AWinnerThatAnswersFromItsEarlierLeaseKeepsIt) {
   EXPECT_GT(rival->thrown_off, 0);
 }
 
-TEST_F(Challenges, AWinnerThatAnswersFromAnotherLeaseGivesWayThoughThatIsTheEarlier) {
+// An answer from one address does not show that nobody uses the other: it may have a clone.
+TEST_F(Challenges, AWinnerThatAnswersFromAnotherLeaseKeepsBoth) {
   take_another_lease();
   join(1, kShared, 3);
   winner->address = address(700);
   merge();
-  EXPECT_TRUE(rival_keeps_it());
+  expect_that_the_winner_stands();
+  EXPECT_TRUE(lease(11, *winner).holder);
 }
 
 TEST_F(Challenges, ALoserIsThrownOffAfterTwoSecondsIfTheWinnersRouterNeverAnswers) {

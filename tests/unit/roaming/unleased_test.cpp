@@ -142,7 +142,7 @@ TEST_F(UnleasedExpectedToFail, AnIdlePhoneWithALeaseAcrossASplitAndNoPrefixGetsN
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(posts[0].router->leases(guest.mac).empty()), "leases");
 }
 
-TEST_F(Unleased, AWinnerWithOnlyIpv6ThatHasTakenAnotherPrefixLeavesItsRivalTheFirst) {
+TEST_F(Unleased, AWinnerWithOnlyIpv6ThatHasTakenAnotherPrefixKeepsTheFirstToo) {
   // The address is router 1's, so neither lease has a generation, and the lower MAC address wins.
   cut(0);
   cut(1);
@@ -167,7 +167,9 @@ TEST_F(Unleased, AWinnerWithOnlyIpv6ThatHasTakenAnotherPrefixLeavesItsRivalTheFi
   ASSERT_TRUE(hosts(1, winner, second));
   mend(0);
   run(10s);
-  EXPECT_TRUE(holds(rival));
+  EXPECT_FALSE(holds(rival));
+  EXPECT_GT(rival.thrown_off, 0);
+  EXPECT_TRUE(hosts(1, winner, second));
 }
 
 }  // namespace
