@@ -70,6 +70,22 @@ void visit(Bytes file, const std::function<void(const Record&)>& act) {
   }
 }
 
+// The phones for which the file has a word put aside, so that an order in this router's name may be
+// another's. Such a word outlasts those orders. If it does not, 0.5.1 has given one since, which puts nothing
+// aside.
+std::map<uint64_t, Second> doubted_in(const RecordSet& records, Bytes file) {
+  std::map<uint64_t, Second> ends;
+  visit(file, [&](const Record& record) {
+    if (record.is_private()) ends[record.name.subject] = std::max(ends[record.name.subject], record.ends);
+  });
+  if (ends.empty()) return ends;
+  visit(file, [&](const Record& record) {
+    const auto word = ends.find(record.name.subject);
+    if (word != ends.end() && record.ends > word->second && records.is_in_own_name(record)) ends.erase(word);
+  });
+  return ends;
+}
+
 class Entries {
  public:
   Entries(Writer& file, Duration clock) : file_(file) { entry_.u32(clock / 1s); }
@@ -141,14 +157,13 @@ uint32_t ExpiringFile::load_clocks(RecordSet& records, Bytes file) {
 void ExpiringFile::load(Bytes file) {
   saved_era_ = load_clocks(records_, file);
   saved_others_ = records_.order_clock().other_eras();
-  const std::vector<Bytes> entries = store::read(file).entries;
+  const auto doubted = doubted_in(records_, file);
   loading_ = true;
-  for (const Bytes entry : entries) {
-    const Bytes packed = records_in(entry);
-    if (packed.empty()) continue;
-    records_.merge(packed);
+  visit(file, [&](const Record& record) {
     has_records_ = true;
-  }
+    const bool in_doubt = doubted.contains(record.name.subject);
+    if (in_doubt || !record.is_private()) records_.load(record, !in_doubt && records_.is_in_own_name(record));
+  });
   loading_ = false;
 }
 
@@ -156,10 +171,7 @@ void ExpiringFile::on_found(Bytes file) {
   replace_ = hurried_ = true;
   load_clocks(records_, file);
   // Until now this router could not know which of the orders in its name it gave.
-  std::set<uint64_t> doubted;
-  visit(file, [&](const Record& record) {
-    if (record.is_private()) doubted.insert(record.name.subject);
-  });
+  const auto doubted = doubted_in(records_, file);
   visit(file, [&](Record record) {
     record.dated = false;
     if (records_.is_in_own_name(record) && !doubted.contains(record.name.subject)) records_.give(record);
@@ -187,7 +199,7 @@ size_t ExpiringFile::needed_bytes() const {
 
 // The file is replaced once half of it is outdated. That also bounds what waits for a disk that has failed.
 void ExpiringFile::pack_fresh() {
-  std::ranges::sort(fresh_, {}, &Record::name);
+  std::ranges::stable_sort(fresh_, {}, &Record::name);
   Entries entries(unwritten_, records_.clock());
   for (const Record& record : std::exchange(fresh_, {})) entries.add(record);
   entries.finish();

@@ -20,8 +20,10 @@ class Givers {
   bool is_void(uint32_t giver) const {
     return revoked_.contains(giver) || (members_only_ && !enrolled_.contains(giver));
   }
-  // Orders bear a mark that is made from the last revocation's key. This is 0 before any, and while the old
-  // key is still in use, since a thief could overhear the mark and tell a router that lacks the new one.
+  // Orders bear a mark that is made from the last revocation's key. It is 0 before any.
+  uint32_t mark() const { return mark_; }
+  // For new orders. It is 0 while the old key is still in use, since a thief could overhear the mark and tell
+  // a router that lacks the new one.
   uint32_t own_mark() const { return settings_.outgoing_keys == 0 ? mark_ : 0; }
   bool is_marked(const Record& order) const;
   bool has_mark() const { return mark_ != 0; }

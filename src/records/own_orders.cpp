@@ -48,11 +48,29 @@ void OwnOrders::put_aside(const Record& word, Second ends) {
 
 bool OwnOrders::hear(const Record& order) {
   const uint64_t phone = order.name.subject;
+  if (records_.givers().is_marked(order)) give_again(phone);
   if (records_.find(aside(phone))) return records_.merge(order);
   const Record word = in_own_name(phone).value_or(denial(phone, records_.givers().own()));
   if (!records_.has_room(renamed(word, aside(phone), UINT32_MAX), {}) || !records_.merge(order)) return false;
   put_aside(word, in_own_name(phone).value_or(order).ends);
   return true;
+}
+
+// A file that was written whole has an overruled order after the one that beat it.
+bool OwnOrders::take_word(const Record& order) {
+  const Givers& givers = records_.givers();
+  if (!givers.has_mark()) return records_.merge(order);
+  const uint64_t phone = order.name.subject;
+  if (givers.is_marked(order)) {
+    if (!order.is_admission()) give_again(phone);
+    return records_.merge(order);
+  }
+  const bool news = records_.merge(order);
+  const std::optional<Record> held = in_own_name(phone);
+  AdmissionOrder word(order);
+  if (!held || !givers.is_marked(*held) || word.undone) return news;
+  word.mark = givers.mark();
+  return records_.merge(word.put_together()) || news;
 }
 
 void OwnOrders::on_given(const Record& order) {
@@ -96,7 +114,7 @@ void OwnOrders::give_again(uint64_t phone) {
   if (!held || records_.givers().is_marked(*held)) return;
   AdmissionOrder order(word.value_or(*held));
   order.record.name = {Kind::admission, phone};
-  order.mark = records_.givers().own_mark();
+  order.mark = records_.givers().mark();
   // A thief may have chosen the end.
   const Second latest = records_.after(is_denial(order.record) ? kDenialLasts : kLongestAdmission);
   order.record.ends = std::min(order.record.ends, latest);

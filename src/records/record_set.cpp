@@ -192,7 +192,7 @@ bool RecordSet::give(const Record& order) {
   if (!is_in_own_name(order)) return merge(order);
   const uint64_t refusals = refusals_;
   own_orders_.withdraw_denial(order.name.subject);
-  const bool news = merge(order);
+  const bool news = own_orders_.take_word(order);
   if (refusals_ == refusals) own_orders_.on_given(order);
   return news;
 }
@@ -214,12 +214,17 @@ bool RecordSet::merge(const Record& record) {
 
 bool RecordSet::merge(Bytes packed) {
   Unpacker in(packed);
-  while (const Record* next = in.next()) {
-    Record record = *next;
-    record.dated = false;
+  while (const Record* next = in.next()) load(*next, false);
+  return in.ok();
+}
+
+void RecordSet::load(Record record, bool is_own_word) {
+  record.dated = false;
+  if (is_own_word) {
+    own_orders_.take_word(record);
+  } else {
     needs_signature(record) ? hear(std::move(record)) : merge(record);
   }
-  return in.ok();
 }
 
 // An overruled order is also tried as its phone's admission, since what beat it may be void here.

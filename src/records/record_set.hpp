@@ -101,6 +101,8 @@ class RecordSet {
   bool is_in_own_name(const Record& record) const;
   // From a disk. False if the bytes are malformed; the records before the fault are taken.
   bool merge(Bytes packed);
+  // One of those. It may be known to be an order that this router gave.
+  void load(Record record, bool is_own_word);
   // Rises with each record that is turned away, for its giver, or for want of a signature or of room.
   uint64_t refusals() const { return refusals_; }
   // This router's own phones need that record, so it must outlast a power cut.

@@ -3,6 +3,8 @@
 
 #include "records/admission_order.hpp"
 #include "records/members.hpp"
+#include "records/signing.hpp"
+#include "store/log.hpp"
 #include "support/lone_set.hpp"
 #include "unit/admin/town.hpp"
 
@@ -189,6 +191,91 @@ TEST_F(UnderAMembersId, TheMembersOwnOutlastADiskThatIsLateOrIsLostAfterTheRevoc
   restart_portal({});
   meet();
   for (const int number : {1, 2}) EXPECT_EQ(minutes_left(desk->set, number), 120) << number;
+}
+
+// With no disk it has not heard of the revocation, so its order lacks the mark.
+TEST_F(UnderAMembersId, ALaterOrderFromAnEmptyDiskBeatsTheMembersMarkedOne) {
+  send_key();
+  for (const size_t outgoing_keys : {0, 1}) {
+    const int guest = 1 + 2 * static_cast<int>(outgoing_keys);
+    const int pest = guest + 1;
+    admit(portal->set, visitor(guest), 5s);
+    admit(portal->set, visitor(pest), 9h);
+    meet();
+    desk->run(1min);
+    file.reset();
+    portal = router(kPortal);
+    portal->context.settings = desk->context.settings;
+    portal->context.settings.outgoing_keys = outgoing_keys;
+    file = std::make_unique<ExpiringFile>(portal->set, Buffer());
+    portal->set.hear_clock(desk->set.clock(), desk->set.stamp());
+    admit(portal->set, visitor(guest), 2h);
+    admit(portal->set, visitor(pest), 1h);
+    meet();
+    EXPECT_EQ(minutes_left(desk->set, guest), 120);
+    EXPECT_EQ(minutes_left(desk->set, pest), 60);
+    portal->context.settings.outgoing_keys = 0;
+  }
+}
+
+// That release knows no marks, and keeps what was put aside as a record of an unknown kind.
+struct AfterAStepBack : UnderAMembersId {
+  void give_by_the_older_release(uint64_t number, Seconds length, bool rewrites) {
+    for (LoneSet* each : {desk.get(), portal.get()}) each->run(1min);
+    LoneSet older(RouterId::first_of(kPortal).value);
+    const ExpiringFile as_loaded(older.set, disk);
+    older.set.hear_clock(portal->set.clock(), portal->set.stamp());
+    admit(older.set, visitor(number), length);
+    Writer entry;
+    entry.u32(older.set.clock() / 1s)
+        .put(pack_alone(older.set.find(records::admission_of(visitor(number))).value()));
+    Writer appended;
+    store::write_entry(appended, entry.bytes());
+    carry_out(
+        rewrites ? ExpiringFile::Write{with_words_of(older), true} : ExpiringFile::Write{appended.take()},
+        disk);
+    restart_portal(disk);
+    meet();
+  }
+  // Its file, in which the words that were put aside are as they were.
+  Buffer with_words_of(const LoneSet& older) const {
+    Writer whole;
+    store::write_header(whole);
+    std::vector<Record> all = older.all();
+    std::ranges::copy(portal->set.all_of(records::Kind::put_aside), std::back_inserter(all));
+    for (const Record& record : all)
+      store::write_entry(whole, Writer().u32(older.set.clock() / 1s).put(pack_alone(record)).bytes());
+    return whole.take();
+  }
+};
+
+TEST_F(AfterAStepBack, ItsOrdersBeatTheMarkedOnesBeforeThem) {
+  send_key();
+  for (const bool rewrites : {false, true}) {
+    const int guest = rewrites ? 1 : 3;
+    const int pest = guest + 1;
+    for (const int number : {guest, pest}) admit(portal->set, visitor(number), 9h);
+    meet();
+    admit(desk->set, visitor(guest), 0s);
+    meet();
+    give_by_the_older_release(guest, 2h, rewrites);
+    EXPECT_EQ(minutes_left(desk->set, guest), 120) << rewrites;
+    give_by_the_older_release(pest, 0s, rewrites);
+    EXPECT_EQ(minutes_left(desk->set, pest), 0) << rewrites;
+  }
+}
+
+TEST_F(AfterAStepBack, ItsOrderBeatsAWordThatWasPutAsideBeforeIt) {
+  for (const bool rewrites : {false, true}) {
+    const int number = rewrites ? 1 : 2;
+    admit(portal->set, visitor(number), 1h);
+    meet();
+    forge(number, 0s);
+    meet();
+    give_by_the_older_release(number, 2h, rewrites);
+    send_key(rewrites ? 3 : 2);
+    EXPECT_EQ(minutes_left(desk->set, number), 120) << rewrites;
+  }
 }
 
 using UnderAMembersIdExpectedToFail = UnderAMembersId;
