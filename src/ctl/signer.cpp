@@ -47,22 +47,26 @@ bool was_asked_for(const Record& draft, const Json& request, const std::vector<R
                               (kind == Kind::switch_order && (draft.withdrawn() || draft.value == what)));
 }
 
-// A router must not name a ban, or it could give the name of another phone's. Only names that follow each
-// other can be joined once they are void, so the last is kept in memory, of which no old copy can come back.
-records::Name new_name_of_ban(const PublicKey& signer) {
-  const std::string path = fmt::format("{}/tidemeshctl-{}-{}", geteuid() == 0 ? "/run" : "/dev/shm",
-                                       geteuid(), to_hex(Bytes(signer).first(8)));
+// Only names that follow each other can be joined once they are void, and only a router's run can count them,
+// since this machine may go back to a snapshot. But a hostile router could draft another phone's name. So a
+// ban has the router's number and a subject that is drawn here, anew unless the number has risen in one run.
+records::Name name_of_ban(const records::Name& drafted, const PublicKey& signer) {
+  const std::string path =
+      fmt::format("{}/tidemeshctl-{}-{}-{}", geteuid() == 0 ? "/run" : "/dev/shm", geteuid(),
+                  to_hex(Bytes(signer).first(8)), short_id(RouterId{drafted.subject}.hardware()));
   const os::Fd file(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
-  const records::Name first{Kind::ban, Reader(shell::random_secret().bytes).u64(), 1};
+  const records::Name drawn{Kind::ban, Reader(shell::random_secret().bytes).u64(), drafted.number};
   struct stat status {};
   if (fstat(file.get(), &status) != 0 || status.st_uid != geteuid() || flock(file.get(), LOCK_EX) != 0)
-    return first;
-  const Buffer last = os::read_all(file, 64, "cannot read " + path);
-  Reader in(last);
-  const records::Name next{Kind::ban, in.u64(), in.u32() + 1};
-  const records::Name name = in.ok() ? next : first;
-  const Buffer bytes = Writer().u64(name.subject).u32(name.number).take();
-  return std::cmp_equal(pwrite(file.get(), bytes.data(), bytes.size(), 0), bytes.size()) ? name : first;
+    return drawn;
+  const Buffer saved = os::read_all(file, 64, "cannot read " + path);
+  Reader in(saved);
+  const uint64_t run = in.u64();
+  const records::Name last{Kind::ban, in.u64(), in.u32()};
+  const bool follows = in.ok() && run == drafted.subject && drafted.number > last.number;
+  const records::Name name{Kind::ban, follows ? last.subject : drawn.subject, drafted.number};
+  const Buffer bytes = Writer().u64(drafted.subject).u64(name.subject).u32(name.number).take();
+  return std::cmp_equal(pwrite(file.get(), bytes.data(), bytes.size(), 0), bytes.size()) ? name : drawn;
 }
 
 // The time puts commands on the two sides of a split in order.
@@ -163,7 +167,7 @@ std::vector<Json> Signer::order(Json request) const {
           "this key, run enrol first");
   }
   for (Record& draft : drafts) {
-    if (draft.name.kind == Kind::ban && !draft.void_from) draft.name = new_name_of_ban(key_);
+    if (draft.name.kind == Kind::ban && !draft.void_from) draft.name = name_of_ban(draft.name, key_);
   }
   std::ranges::copy(joined_spans(known, key_), std::back_inserter(drafts));
   sign_and_send(std::move(drafts));

@@ -207,6 +207,24 @@ def test_no_ban_is_signed_under_the_name_of_another_phones(net: Network) -> None
     assert bans(desk) == [NUISANCE]
 
 
+@pytest.mark.parametrize("apart", [False, True])
+def test_a_snapshot_of_the_operators_machine_undoes_no_ban(net: Network, apart: bool) -> None:
+    near, far = routers = net.line(2)
+    operator = Operator(near)
+    operator.start_and_enrol(net, *routers)
+    phones = [f"02:00:00:00:99:0{number}" for number in range(3)]
+    operator.signs("ban", phones[0])
+    near.run("sh", "-c", "mkdir snapshot; cp -p /run/tidemeshctl-* snapshot")
+    if apart:
+        net.links[0].cut()
+    operator.signs("ban", phones[1])
+    operator.desk = far if apart else near
+    operator.desk.run("cp", "-pr", f"{near.folder}/snapshot/.", "/run")
+    operator.signs("ban", phones[2])
+    net.links[0].mend()
+    wait_for("all three bans", lambda: bans(near) == phones)
+
+
 def test_the_names_of_signed_bans_are_joined_once_they_are_lifted(net: Network) -> None:
     desk, _ = net.line(2)
     operator = Operator(desk)
