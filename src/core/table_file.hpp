@@ -18,6 +18,8 @@ class TableFile {
   virtual State state() = 0;
   // The file as it was at the start, or one that has taken its place since. Each is given once.
   virtual Buffer take() = 0;
+  // Reads it afresh, for take(), since a late disk may have brought another. Not while it is busy.
+  virtual void read_again() {}
   // Appends, or atomically replaces it. Not while it is busy.
   virtual void write(Bytes bytes, bool replace) = 0;
 };

@@ -46,6 +46,7 @@ class Leasing final : ownership::Environment {
 
   void on_caught_up();
   TableCopy::Found read_copy();
+  void read_copy_again() { copy_.read_again(); }
   const TableCopy& copy() const { return copy_; }
   void on_ready();
   // The router has been called this much later than it asked to be.

@@ -266,8 +266,15 @@ void Store::encode_clocks(Writer& file) {
   if (const auto time = context_.host.outside_time())
     landmarks_.write_new(file, {clock_.era(), clock_.now()}, *time);
   Writer entry;
-  entry.u32(kClocksEntry.value).u32(clock_.now());
+  // Until they are recalled, the table lacks the clocks that the file has.
+  entry.u32(kClocksEntry.value).u32(std::max(clock_.now(), clocks_.stamp));
+  std::vector<table::Clock::FormerEra> eras = clocks_.eras;
   for (const table::Clock::FormerEra& former : clock_.eras_to_save()) {
+    if (eras.size() <= table::Clock::kMaxFormerEras &&
+        std::ranges::count(eras, former.era, &table::Clock::FormerEra::era) == 0)
+      eras.push_back(former);
+  }
+  for (const table::Clock::FormerEra& former : eras) {
     entry.u32(former.left).number(former.era, table::kEraBits / 8);
     entry.u32(std::chrono::floor<table::Ticks>(context_.now - former.epoch).count());
   }

@@ -53,8 +53,8 @@ class Store {
   const std::deque<Claim>& lapsed() const { return lapsed_; }
   // Another file has taken the place of this one, or none. What it holds is added, and is there to recall.
   void absorb(Bytes file);
-  // As the file last read had them.
-  const table::SavedClocks& clocks() const { return clocks_; }
+  // As the file last read had them. Given once.
+  table::SavedClocks clocks() { return std::exchange(clocks_, {}); }
   const Landmarks& landmarks() const { return landmarks_; }
   const Told& told() const { return told_; }
   const boost::container::flat_set<uint32_t>& routers() const { return routers_; }

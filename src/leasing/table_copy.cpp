@@ -12,8 +12,9 @@ constexpr Duration kSyncedWithin = 4250ms;
 constexpr Duration kLeastGap = 2s;
 constexpr Duration kLookAgain = 20ms;
 constexpr Duration kRestAfterFailure = 1min;
-// A save that comes while the copy is being synced waits for that. So the copy takes at most one turn of the
-// disk in this many.
+constexpr Duration kLongestRead = 10s;
+// A save that comes while the copy is being synced waits for that. So until its deadline the copy takes at
+// most one turn of the disk in this many.
 constexpr int kTurns = 8;
 // The loss of a router may take this many pages ahead of their time.
 constexpr double kPagesOnCredit = 2;
@@ -42,7 +43,7 @@ TableCopy::Found TableCopy::read(Ipv4 own_seat, size_t routers) {
   size_t recalled = 0;
   table_.claims().for_each(
       [&](const Claim& record) { recalled += record.recalled() && !record.yields() ? 1 : 0; });
-  const size_t shared = take_in(std::exchange(unread_, {})) + take_in(file_->take());
+  const size_t shared = take_in(std::exchange(unread_, {})).shared + take_in(file_->take()).shared;
   write_by(context_.now);
   if (8 * recalled < logged) return Found::no_blackout;
   const bool empty = shared == 0 && unpublished_.empty();
@@ -54,25 +55,49 @@ void TableCopy::write_afresh() {
   if (own_seat_) write_by(context_.now);
 }
 
+void TableCopy::read_again() {
+  if (file_ == nullptr) return;
+  must_read_ = true;
+  reading_until_ = context_.now + kLongestRead;
+  resting_until_ = Time::min();
+  go_on_reading();
+}
+
+// The table has the lease file's clocks once the router has caught up.
+void TableCopy::go_on_reading() {
+  read_timer_.cancel();
+  if (file_->state() != TableFile::State::busy && (!own_seat_ || readiness_.caught_up())) {
+    if (own_seat_) {
+      take_in(file_->take());
+    } else if (unread_.empty()) {
+      unread_ = file_->take();
+      newest_found_ = read_newest(unread_);
+    }
+    if (!std::exchange(must_read_, false)) return write_afresh();
+    file_->read_again();
+  }
+  if (context_.now < reading_until_ || own_seat_)
+    context_.after(read_timer_, kLookAgain, [this] { go_on_reading(); });
+}
+
 // The lease file names the eras that this one was written in. A copy that no clock can date is therefore from
 // some other life of the router, and all its leases are long over.
-size_t TableCopy::take_in(Bytes file) {
-  size_t shared = 0;
-  if (file.empty()) return shared;
+TableCopy::Taken TableCopy::take_in(Bytes file) {
+  Taken taken;
+  if (file.empty()) return taken;
   std::map<table::Era, size_t> records_by_era;
-  size_t running = 0;
   read_copies(file, context_, [&](const Claim& filed) {
     const Claim record = dated(filed, table_.clock());
     if (!table_.clock().time_of(record.deadline) || record.until <= context_.now) return;
     ++records_by_era[record.deadline.era];
-    ++running;
+    ++taken.dated;
     const table::ClaimList held = table_.claims().at(record.address);
-    shared += std::ranges::count(held, record.name(), &Claim::name);
+    taken.shared += std::ranges::count(held, record.name(), &Claim::name);
     if (accounts_for(held, record)) return;
     if (unpublished_.size() < kMaxCopiedRecords) unpublished_.push_back(record);
   });
   // Each blackout adds an era, and the clock has room for few.
-  for (const auto& [era, records] : records_by_era) table_.keep_era(era, Seconds(1h) * records / running);
+  for (const auto& [era, records] : records_by_era) table_.keep_era(era, Seconds(1h) * records / taken.dated);
   // Each router begins at its own seat, and soon comes to what the next has published. Endings go first.
   std::ranges::sort(unpublished_, {}, [&](const Claim& record) {
     return std::tuple(record.address.value - own_seat_->value, !record.ended(), record.name(),
@@ -83,7 +108,7 @@ size_t TableCopy::take_in(Bytes file) {
                         [&](const Claim& record) { return !table_.take_early(record); });
   context_.count("claims_from_the_copy", unpublished_.size());
   publish_some();
-  return shared;
+  return taken;
 }
 
 // A router that has no copy gets only what is in a log.
@@ -106,7 +131,8 @@ void TableCopy::on_claim_merged(const Claim& record) {
   // The stamps of any other record do not say when it was made.
   if (!record.running() || record.ended()) return write_by(context_.now + kLeastGap);
   const Time made = std::min(context_.now, table_.clock().time_of(record.renewed));
-  write_by(made + kSyncedWithin - store_.least_sync_time());
+  // The write may have to wait for a save that has just begun.
+  write_by(made + kSyncedWithin - 2 * store_.least_sync_time());
 }
 
 bool TableCopy::keeps(Ipv4 address) const {
@@ -131,30 +157,51 @@ void TableCopy::write_by(Time deadline) {
   // The first change after a quiet spell waits for no others.
   const bool rested =
       pages_.available(context_.now) >= pages_.burst() && file_->state() != TableFile::State::busy;
-  const Time wanted = std::min(pages_.ready_at(context_.now, 1), std::max(deadline, last_write_ + kLeastGap));
+  deadline_ = std::min(deadline_, std::max(deadline, last_write_ + kLeastGap));
+  const Time wanted = std::min(pages_.ready_at(context_.now, 1), deadline_);
   const Time due = std::max(context_.now + (rested ? 0s : kGather), wanted);
   if (due < write_timer_.due() && context_.now >= resting_until_)
     write_timer_.set(context_.timers, due, [this] { write(); });
 }
 
+// A disk that is too slow for any deadline is shown as faulty, and there the phones that wait go first.
+Time TableCopy::yields_until() const {
+  const Duration sync = store_.least_sync_time();
+  if (router_lost_) return Time::min();
+  const Time latest = 2 * sync > kSyncedWithin ? last_write_ + 2 * kTurns * sync : deadline_;
+  return store_.busy() ? latest : std::min(latest, last_write_ + kTurns * sync);
+}
+
 void TableCopy::write() {
   const TableFile::State state = file_->state();
-  if (state == TableFile::State::busy || store_.busy() ||
-      (!router_lost_ && context_.now < last_write_ + kTurns * store_.least_sync_time()))
-    return context_.after(write_timer_, std::max(kLookAgain, store_.least_sync_time() / 4),
-                          [this] { write(); });
+  if (state == TableFile::State::busy || reading() || context_.now < yields_until()) {
+    const Time next = std::min(context_.now + store_.least_sync_time() / 4, yields_until());
+    return write_timer_.set(context_.timers, std::max(next, context_.now + kLookAgain), [this] { write(); });
+  }
+  deadline_ = kNever;
   const bool on_credit = std::exchange(router_lost_, false);
-  const Buffer found = file_->take();
-  take_in(found);
-  if (state == TableFile::State::spoilt && !std::exchange(must_replace_, true) && found.empty()) {
+  // A copy that nothing dates may be from a late disk, whose lease file is still to be found.
+  const bool found = take_in(file_->take()).dated > 0;
+  if (state == TableFile::State::spoilt && !std::exchange(must_replace_, true) && !found) {
     resting_until_ = context_.now + kRestAfterFailure;
     return write_timer_.set(context_.timers, resting_until_, [this] { write(); });
   }
-  const size_t needed = std::min(table_.claims().size(), kMaxCopiedRecords);
+  const size_t needed = std::min(table_.claims().size() + unpublished_.size(), kMaxCopiedRecords);
   if (must_replace_ ? needed == 0 : changed_.none()) return;
-  const bool replace = std::exchange(must_replace_, false) || written_ > 2 * needed + kSlackRecords;
+  replacing_ = std::exchange(must_replace_, false) || written_ > 2 * needed + kSlackRecords;
+  const Buffer bytes = compose(replacing_);
+  store_.note_eras();
+  file_->write(bytes, replacing_);
+  pages_.spend(context_.now, on_credit ? 1 : std::clamp(pages_.available(context_.now), 0.0, 1.0));
+  last_write_ = context_.now;
+  // To see how it went.
+  write_by(context_.now + kSyncedWithin);
+}
 
-  replacing_ = replace;
+// An address's records take the place of all that the file had for it, so those that are still to be
+// published go with the table's.
+Buffer TableCopy::compose(bool replace) {
+  const Pool& pool = context_.settings.pool;
   appended_ = std::vector<uint32_t>();
   Writer file;
   std::vector<Claim> records;
@@ -169,23 +216,28 @@ void TableCopy::write() {
   if (replace) {
     store::write_header(file);
     written_ = newest_ = 0;
-    table_.claims().for_each(
-        [&](const Claim& record) { changed_.set(context_.settings.pool.index(record.address)); });
+    const auto mark = [&](const Claim& record) { changed_.set(pool.index(record.address)); };
+    table_.claims().for_each(mark);
+    std::ranges::for_each(unpublished_, mark);
   }
+  std::vector<const Claim*> waiting;
+  for (const Claim& record : unpublished_) {
+    if (changed_[pool.index(record.address)]) waiting.push_back(&record);
+  }
+  std::ranges::stable_sort(waiting, {}, &Claim::address);
+  auto next = waiting.begin();
   for (size_t index = changed_.find_first(); index != Addresses::npos; index = changed_.find_next(index)) {
-    std::ranges::for_each(table_.claims().at(context_.settings.pool.at(index)), add);
+    const table::ClaimList held = table_.claims().at(pool.at(index));
+    std::ranges::for_each(held, add);
+    for (; next != waiting.end() && (*next)->address == pool.at(index); ++next) {
+      if (!accounts_for(held, **next)) add(dated(**next, table_.clock()));
+    }
     if (!replace) appended_.push_back(index);
   }
   changed_.reset();
   write_copies(file, records, context_, table_.clock());
   write_newest(file, newest_);
-
-  store_.note_eras();
-  file_->write(file.bytes(), replace);
-  pages_.spend(context_.now, on_credit ? 1 : std::clamp(pages_.available(context_.now), 0.0, 1.0));
-  last_write_ = context_.now;
-  // To see how it went.
-  write_by(context_.now + kSyncedWithin);
+  return file.take();
 }
 
 }  // namespace tidemesh::leasing

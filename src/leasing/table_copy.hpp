@@ -22,8 +22,11 @@ class TableCopy {
   Found read(Ipv4 own_seat, size_t routers);
   // Than its neighbours' logs, perhaps.
   bool holds_more() const { return !unread_.empty() || publish_timer_.due() != kNever; }
-  // The latest stamp of any record that it has been given.
-  table::Stamp newest() const { return newest_; }
+  // The latest stamp in the file, as it was before this router's first write.
+  table::Stamp newest_found() const { return newest_found_; }
+  // Another lease file has come, and its folder may have another copy.
+  void read_again();
+  bool reading() const { return read_timer_.due() != kNever; }
   // All that the table has on the address is synced.
   bool keeps(Ipv4 address) const;
   // The disk may be another.
@@ -35,11 +38,18 @@ class TableCopy {
  private:
   using Addresses = boost::dynamic_bitset<>;
 
-  // Gives the number of records that the table had.
-  size_t take_in(Bytes file);
+  struct Taken {
+    size_t dated = 0;   // records
+    size_t shared = 0;  // of those, with the table
+  };
+
+  Taken take_in(Bytes file);
+  void go_on_reading();
   void publish_some();
   void write_by(Time deadline);
+  Time yields_until() const;
   void write();
+  Buffer compose(bool replace);
 
   Context& context_;
   table::Table& table_;
@@ -48,9 +58,12 @@ class TableCopy {
   TableFile* const file_;         // a shell may have none
   std::optional<Ipv4> own_seat_;  // once the router has been ready
   Buffer unread_ = file_ != nullptr ? file_->take() : Buffer();
-  table::Stamp newest_ = read_newest(unread_);
+  table::Stamp newest_found_ = read_newest(unread_);
+  bool must_read_ = false;
+  Time reading_until_;  // for a disk that hangs
   Addresses changed_;
-  size_t written_ = 0;  // records in the file
+  size_t written_ = 0;       // records in the file
+  table::Stamp newest_ = 0;  // of their stamps
   size_t published_at_once_ = 0;
   bool must_replace_ = true;
   // Each write costs a page of flash. While these last, none waits for its deadline.
@@ -59,8 +72,10 @@ class TableCopy {
   bool replacing_ = false;          // in the last write
   std::vector<uint32_t> appended_;  // or else these addresses of the pool, in order
   Time last_write_ = Time::min();
+  Time deadline_ = kNever;            // for the next write to begin
   Time resting_until_ = Time::min();  // after a failure
   std::deque<Claim> unpublished_;     // from the file, and in no log; at most as many as a file has
+  Timer read_timer_;
   Timer write_timer_;
   Timer publish_timer_;
 };

@@ -14,6 +14,19 @@ CopyFile::CopyFile(EventLoop& loop, std::string folder)
       unread_(file_.read()),
       writer_(loop) {}
 
+void CopyFile::read_again() {
+  const auto done = [this, before = std::exchange(state_, State::busy)](const std::string& /*error*/) {
+    state_ = before;
+    unread_ = std::exchange(found_, std::nullopt).value_or(Buffer());
+  };
+  writer_.start([this] { found_ = file_.read(); }, done);
+}
+
+void CopyFile::reopen() {
+  writer_.finish();
+  unread_ = file_.read();
+}
+
 void CopyFile::write(Bytes bytes, bool replace) {
   state_ = State::busy;
   const auto done = [this](const std::string& error) {

@@ -15,7 +15,10 @@ class CopyFile final : public TableFile {
 
   State state() override { return state_; }
   Buffer take() override { return std::exchange(unread_, {}); }
+  void read_again() override;
   void write(Bytes bytes, bool replace) override;
+  // For another router in this process. Waits for the disk.
+  void reopen();
 
  private:
   void save(Bytes bytes, bool replace);

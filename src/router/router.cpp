@@ -62,7 +62,10 @@ void Router::on_saved(Time now, std::string_view error) { parts_->at(now).store.
 void Router::on_disk_found(Time now, Bytes file) {
   Parts& parts = parts_->at(now);
   parts.store.absorb(file);
-  if (!file.empty() && parts.readiness.caught_up()) parts.leases.on_caught_up();
+  if (file.empty()) return;
+  parts.readiness.expect(std::min(parts.store.routers().size(), leasing::Quorum::kRouters));
+  parts.leases.read_copy_again();
+  if (parts.readiness.caught_up()) parts.leases.on_caught_up();
 }
 
 void Router::on_uplink(Time now, Upstreams states) { parts_->at(now).on_uplink(states); }

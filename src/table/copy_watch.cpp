@@ -24,7 +24,7 @@ std::optional<NeighbourId> CopyWatch::source() const {
 void CopyWatch::on_read(Found found) {
   if (std::exchange(read_, true) || found == Found::no_blackout) return;
   const auto first = toward(heard_.holder);
-  if (first && heard_.newest > (found == Found::scant ? 0 : own_)) on_source_heard(*first);
+  if (first && heard_.newest > (found == Found::scant ? 0 : own())) on_source_heard(*first);
 }
 
 // A fade must not pass for the end. The source may also be gone.
@@ -41,15 +41,15 @@ void CopyWatch::end_fetch() {
 }
 
 // The newest copy waits for no other, or two routers could wait for each other.
-bool CopyWatch::has_all() const { return read_ && (!fetching() || own_ >= heard_.newest); }
+bool CopyWatch::has_all() const { return read_ && (!fetching() || own() >= heard_.newest); }
 
 std::optional<CopyWord> CopyWatch::word() const {
   const bool counts = context_.now >= context_.started + kCountsAfter;
-  CopyWord best{holds_more() ? (counts ? own_ : std::min<Stamp>(own_, 1)) : 0, context_.id};
+  CopyWord best{holds_more() ? (counts ? own() : std::min<Stamp>(own(), 1)) : 0, context_.id};
   if (!read_ || fetching()) {
     best = std::max(best, heard_);
   } else if (context_.now < unlogged_until_) {
-    best.newest = std::max(own_, heard_.newest);
+    best.newest = std::max(own(), heard_.newest);
   }
   return best.newest != 0 ? std::optional(best) : std::nullopt;
 }

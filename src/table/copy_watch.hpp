@@ -20,7 +20,7 @@ class CopyWatch {
       : context_(context), flood_(flood), readiness_(readiness), mesh_(mesh) {}
 
   // The latest stamp in this router's own copy, as it was at the start.
-  void set_own(Stamp newest) { own_ = newest; }
+  std::function<Stamp()> own = [] { return Stamp{0}; };
   // The copy is still to be read, or to be published.
   std::function<bool()> holds_more = [] { return false; };
 
@@ -46,7 +46,6 @@ class CopyWatch {
   const Flood& flood_;
   const Readiness& readiness_;
   mesh::Mesh& mesh_;
-  Stamp own_ = 0;
   CopyWord heard_;  // of the best copy but its own
   bool read_ = false;
   bool has_told_ = false;  // of a copy, and not yet that the logs have all

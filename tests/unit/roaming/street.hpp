@@ -69,6 +69,7 @@ class Street : public testing::Test {
     TableFile* table_file() override { return this; }
     State state() override { return State::sound; }
     Buffer take() override { return std::exchange(unread_copy, {}); }
+    void read_again() override { unread_copy = copy; }
     void write(Bytes bytes, bool replace) override {
       if (replace) copy.clear();
       copy.insert(copy.end(), bytes.begin(), bytes.end());

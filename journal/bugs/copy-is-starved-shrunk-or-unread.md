@@ -1,0 +1,22 @@
+# The table's copy was starved, shrunk or left unread
+
+**Found by** a tester (a model), on real daemons, in three ways. Each time a phone with a firm lease got another address at a cut-off router.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| With 70 reconnections a second and syncs of 80 ms, a pier forgot leases that were up to 16 s old. With syncs of 1 s, a quiet one forgot those of 8 s. | The write put itself off while the lease file was busy, and for seven turns of eight, with no bound. | It yields only until its deadline, which leaves room for a save's sync and its own. The loss of a router ends the wait too. |
+| A second power cut lost about 2,000 saved renewals of 6,000. | A record that would displace one from a lease file waits in memory until it is published. The file was meanwhile replaced with the table. | Those records are written with the table's, in appends too. |
+| A disk that was mounted a second late had 300 leases in its copy, and the router was ready with none. | Only a write looked for another copy, and an empty table is not written. | Finding another lease file has the copy read again, and a router that is starting waits for that. |
+
+**The same mistakes elsewhere,** found by reading:
+
+- A lease file that was replaced before the router had caught up lost its eras, without which the copy cannot be dated. That happened at once when a disk came late.
+- A write of the copy could find a late disk before the lease file did. It could then date nothing, and replaced that copy. It now leaves it until the lease file is found, or for a minute.
+- A router that took a late disk's id started again without the copy, which its first run had taken.
+
+**Cost.** On a disk whose syncs take 0.5 to 2 s, the copy takes up to every other turn, so a save can take two syncs.
+
+**Not fixed.** With syncs of over 1 s, a write and the save before it can outlast the 5 s. Beyond 2 s no order of writes could meet them, and `status` shows the disk as faulty.
+There the copy still takes [one turn in eight](copy-starves-the-lease-file.md), and yields for 16 at most.
+
+**Tests.** `BusyDisk.StillHasALeaseOfFiveSecondsAgoWhenPowerFails`, `SlowCopy.HasALeaseOfFiveSecondsAgoIfPowerFailsAtTheCut` and `FarCopy.*`. The last two items of the list have none.
