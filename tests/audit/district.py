@@ -95,11 +95,13 @@ class District:
     def cut_only(self, links: set[tuple[int, int]]) -> None:
         """Half the cuts leave the link working one way."""
         for link in sorted(links - self._cut):
-            self._note("cut", *link)
+            began = self.now()
             self._filter(*link, deaf=self._draw.choice([link, link, link[:1], link[1:]]))
+            self.record.faults.append(Fault(began, "cut", *link, took_s=self.now() - began))
         for link in sorted(self._cut - links):
+            began = self.now()
             self._filter(*link)
-            self._note("mend", *link)
+            self.record.faults.append(Fault(ended := self.now(), "mend", *link, took_s=ended - began))
         self._cut = links
 
     def across(self, *borders: int) -> set[tuple[int, int]]:

@@ -38,6 +38,7 @@ class Fault(NamedTuple):
     peer: int = -1  # the link's other end
     disk: str = "kept"  # at a start; or old, or empty
     ordered: bool = True  # or else the machine held the daemon up
+    took_s: float = 0  # to change a link, which is dated as its cut begins and as its mending ends
 
 
 class Probe(NamedTuple):

@@ -157,6 +157,27 @@ def test_only_such_an_address_may_be_tentative_among_ten(t: float, named: str, e
     assert fails("small_fragment.large_is_firm", record) != excused
 
 
+@pytest.mark.parametrize("ending, named, excused", [("released", D, True), ("released", "", False),
+                                                    ("left", D, False)])
+def test_an_address_that_another_has_released_is_tentative_if_it_is_named(ending: str, named: str,
+                                                                          excused: bool) -> None:
+    record = correct()
+    seen(ack(62, 5, 3, D, FIRM), Sight(63, 5, ending, 3, D),
+         ack(65, 4, 2, D, TENTATIVE)._replace(named=named))(record)
+    assert fails("small_fragment.large_is_firm", record) != excused
+    seen(ack(75, 4, 2, D, TENTATIVE)._replace(named=D))(record)
+    assert fails("small_fragment.large_is_firm", record)
+
+
+@pytest.mark.parametrize("what, took_s, excused", [("cut", 14.1, True), ("cut", 13, False),
+                                                   ("mend", 6.1, True), ("mend", 5, False)])
+def test_a_fragment_is_small_only_while_it_is_surely_cut_off(what: str, took_s: float, excused: bool) -> None:
+    record = correct()
+    record.faults = [fault._replace(took_s=took_s) if fault.what == what else fault for fault in record.faults]
+    seen(nak(44, 1, 11, B))(record)
+    assert fails("small_fragment.firm_not_revoked", record) != excused
+
+
 @pytest.mark.parametrize("owner, excused", [(11, True), (4, False)])
 def test_both_hold_only_for_an_address_whose_owner_is_across_the_cut(owner: int, excused: bool) -> None:
     record = correct()

@@ -35,7 +35,8 @@ def audit(*words: str | Path) -> None:
 @pytest.mark.long
 @pytest.mark.parametrize("words", SHORT_RUNS.values(), ids=SHORT_RUNS)
 def test_the_promises_hold_as_seen_from_outside(words: str) -> None:
-    # Not tmp_path: the path of a Unix socket must be short. A failure leaves the record, since no run repeats.
+    # Not tmp_path: the path of a Unix socket must be short. A failed or void run leaves its record,
+    # since no run repeats.
     folder = tempfile.mkdtemp(prefix="tidemesh-audit-", dir="/tmp")
     audit("--seed", "1", *words.split(), "--out", folder)
     shutil.rmtree(folder)

@@ -3,7 +3,7 @@
 import bisect
 import functools
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from .record import Fault, Record, Sight
 
@@ -55,6 +55,13 @@ def _short_pauses(faults: list[Fault]) -> dict[Fault, Fault]:
         elif fault.router in last and fault.t - last[fault.router].t < SHORT_PAUSE_S:
             found[fault] = last[fault.router]
     return found
+
+
+def with_links_at_their_longest(record: Record) -> Record:
+    """A record dates each link as up for as short a time as it may have been. This is the other extreme."""
+    faults = [fault._replace(t=fault.t + (fault.took_s if fault.what == "cut" else -fault.took_s))
+              for fault in record.faults]
+    return replace(record, faults=sorted(faults, key=lambda fault: fault.t))
 
 
 class Truth:

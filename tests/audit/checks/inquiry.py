@@ -10,7 +10,7 @@ from ..claims import ROUNDING_S, SOLICITORS, Claim, Claims
 from ..holds import Hold, Holds, Stay
 from ..orders import Orders
 from ..record import Probe, Record, Sight, Table
-from ..truth import CATCH_UP_S, MERGE_S, UPSTREAM, Truth
+from ..truth import CATCH_UP_S, MERGE_S, UPSTREAM, Truth, with_links_at_their_longest
 from ..ways import Ways
 
 SHOWN = 40  # findings of each check
@@ -80,6 +80,7 @@ class Inquiry:
         self.record = record
         self.tentative_s = min(120, record.lease_s // 2)
         self.truth = Truth(record)
+        self._widest = Truth(with_links_at_their_longest(record))
         self.holds = Holds(record)
         self.claims = Claims(record, self.tentative_s, self.truth)
         self.orders = Orders(record, self.truth)
@@ -174,7 +175,7 @@ class Inquiry:
                    for ack in hold.running(t))
 
     def small(self, router: int, start: float, end: float) -> bool:
-        return all(len(epoch.fragment[router]) < QUORUM for epoch in self.truth.during(start - FLIGHT_S, end))
+        return all(len(epoch.fragment[router]) < QUORUM for epoch in self._widest.during(start - FLIGHT_S, end))
 
     def joined(self, a: int, b: int, t: float) -> bool:
         return (self.truth.joined(a, b, self.truth.index(t)) <= t

@@ -245,7 +245,6 @@ def check_naks(case: Inquiry) -> None:
     """A small fragment refuses only a claim that it holds as tentative, and that is so at the phone too."""
     for nak in (sight for sight in case.record.sights if sight.saw == "nak"):
         hold = next((hold for hold in case.holds.of[nak.phone] if hold.ending is nak), None)
-        # A link is noted as mended just after it has begun to work.
         if not (hold.by_dhcp if hold else nak.named == nak.address) \
                 or not case.small(nak.router, nak.asked_t, nak.t + FLIGHT_S):
             continue
@@ -274,7 +273,7 @@ def check_kinds(case: Inquiry) -> None:
             elif case.small(ack.router, began, ack.t + FLIGHT_S):
                 case.require("small_fragment.no_new_firm", not case.firm(ack) or still_firm(case, ack), ack.t,
                              what)
-            elif owed_firm(case, ack) and not case.told_of(ack):
+            elif owed_firm(case, ack) and not case.told_of(ack) and not names_a_released_one(case, hold, ack):
                 case.require("small_fragment.large_is_firm", case.firm(ack), ack.t, what)
 
 
@@ -283,6 +282,14 @@ def owed_firm(case: Inquiry, ack: Sight) -> bool:
     began, router = ack.asked_t, ack.router
     return case.among_ten(router, began, ack.t) and (
         case.truth.whole(began, ack.t + FLIGHT_S) or handed_out(case, ack) or owner_at_hand(case, ack))
+
+
+def names_a_released_one(case: Inquiry, hold: Hold, ack: Sight) -> bool:
+    """The phone asked for this very address, on which another's released claim still runs."""
+    return ack is hold.acks[0] and brought(case, ack) and any(
+        claim.phone != ack.phone and ack.asked_t < claim.lasts_until(ack.t) + ROUNDING_S and any(
+            sight.saw == "released" and sight.address == ack.address and claim.t <= sight.t < ack.t
+            for sight in case.holds.sights[claim.phone]) for claim in case.claims.on[ack.address])
 
 
 def owner_at_hand(case: Inquiry, ack: Sight) -> bool:
