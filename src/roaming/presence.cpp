@@ -61,14 +61,16 @@ const Station* Presence::find(Mac phone) const {
 
 Station& Presence::station(Mac phone) {
   if (stations_.size() == kMaxStations && !stations_.contains(phone)) {
-    // Listed stations go last, and before them those with a lease, which a made-up address can get too. Many
-    // strangers go at once, or each would cost a search.
-    std::vector<std::tuple<bool, bool, Time, Mac>> order;
-    for (const auto& [mac, known] : stations_)
-      order.emplace_back(known.where.listed, !known.use.won().empty(), known.where.heard, mac);
+    // A station with a route here goes last. Listed ones go after those that only have a lease, which a
+    // made-up address can get too. Many with no route go at once, or each newcomer would cost a search.
+    std::vector<std::tuple<bool, bool, bool, Time, Mac>> order;
+    for (const auto& [mac, known] : stations_) {
+      order.emplace_back(!known.routed.empty(), known.where.listed, !known.use.won().empty(),
+                         known.where.heard, mac);
+    }
     std::ranges::sort(order);
-    for (const auto& [listed, guest, heard, mac] : std::span(order).first(kMaxStations / 8)) {
-      if ((listed || guest) && stations_.size() < kMaxStations) break;
+    for (const auto& [routed, listed, guest, heard, mac] : std::span(order).first(kMaxStations / 8)) {
+      if (routed && stations_.size() < kMaxStations) break;
       forget(stations_.at(mac));
       context_.count("stations_evicted");
     }
