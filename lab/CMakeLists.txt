@@ -6,7 +6,7 @@ file(GLOB LAB_SOURCES CONFIGURE_DEPENDS
   scenario/*.cpp capacity/*.cpp world/*.cpp tcp/*.cpp checks/*.cpp report/*.cpp html/*.cpp sim/*.cpp explore/*.cpp
   procs/*.cpp span/*.cpp realtime/*.cpp)
 # The simulator runs the daemon's own code that fills the BPF programs' maps. This makes no system call.
-foreach(name bindings map_exits maps map_forwarding networks next_hops)
+foreach(name bindings holders map_exits maps map_forwarding networks next_hops)
   list(APPEND LAB_SOURCES ../src/linux/kernel/${name}.cpp)
 endforeach()
 add_library(tidemesh_lab STATIC ${LAB_SOURCES})

@@ -2,6 +2,7 @@
 
 #include <boost/container/flat_map.hpp>
 
+#include "linux/kernel/holders.hpp"
 #include "sim/connection_tracking.hpp"
 #include "sim/model_forwarding.hpp"
 #include "sim/shaper.hpp"
@@ -10,7 +11,7 @@ namespace tidemesh::lab {
 
 // A model of what Linux does round the BPF programs of one router: its interfaces and their queues, and a
 // border's routes, NAT and firewall. The programs outlive their daemon, but not the power.
-class Kernel final : public os::Hub {
+class Kernel final : public os::Hub, os::Holders::Notes {
  public:
   // What it gives frames to. Only on_socket() may call back.
   class Outside {
@@ -55,6 +56,11 @@ class Kernel final : public os::Hub {
   void send(Bytes frame) override { send(kHubIndex, frame); }
   // What a border's daemon does every few seconds.
   void sweep_bindings();
+  // And at each turn.
+  void review_holders(const Router& router, Duration lease);
+  void on_event(const Event& event) {
+    if (holders_) holders_->on_event(event);
+  }
   // Of the queues for that place in Tables::outlets.
   void set_pace(uint8_t place, uint32_t ns_per_byte) { shapers_[place].ns_per_byte = ns_per_byte; }
   void wake();
@@ -62,6 +68,10 @@ class Kernel final : public os::Hub {
 
  private:
   bool exchange(Buffer& frame) override;
+  Holder noted(Ipv4 address) const override { return notes_[facts_.pool.index(address)]; }
+  void note(Ipv4 address, const Holder& holder) override { notes_[facts_.pool.index(address)] = holder; }
+  std::optional<os::TrackedFlow> flow_of(const ConnectionTracking::Ends& ends,
+                                         const ConnectionTracking::Entry& entry) const;
   int run(ModelForwarding& daemons, Programs::Name program, Frame& frame);
   // Gives whether the frame is to go on its way.
   bool filter(ModelForwarding& daemons, Programs::Name program, Frame& frame);
@@ -86,6 +96,8 @@ class Kernel final : public os::Hub {
   int redirects_ = 0;             // that the frame in hand has had
   std::optional<Buffer> answer_;  // to the daemon's question
   ConnectionTracking tracking_;
+  std::vector<Holder> notes_;  // on a border, by place in the pool
+  std::optional<os::Holders> holders_;
   boost::container::flat_map<uint8_t, Shaper> shapers_;
   Time dequeue_at_ = kNever;
 };

@@ -19,7 +19,7 @@ RouterIndex neighbour_of(const std::optional<NextHop>& via) { return via ? route
 // The tables get what os::InterfaceSetup would find.
 Loaded::Loaded(const Kernel& kernel, uint64_t salt)
     : programs_(kernel.facts().pool, kernel.facts().border),
-      maps_(kernel.facts().pool, kernel.facts().border,
+      maps_(kernel.facts().pool, programs_.bindings(),
             {[this](const char* name) { return programs_.map(name); }, [&kernel] { return kernel.clock(); },
              salt}) {
   const RouterFacts& facts = kernel.facts();

@@ -48,7 +48,7 @@ inline __u32 priority_of(const __sk_buff* frame) { return frame->priority; }
 namespace tidemesh::lab {
 
 Programs::Programs(const Pool& pool, bool border) : border_(border), alerts_(::alerts) {
-  const std::map<std::string, uint32_t> sizes = os::Maps::sizes(pool, border);
+  const std::map<std::string, uint32_t> sizes = os::Maps::sizes(pool, bindings());
   for (MapShape shape : shapes) {
     if (const auto size = sizes.find(shape.name); size != sizes.end()) shape.entries = size->second;
     maps_.push_back(ModelMap::make(shape));

@@ -31,6 +31,7 @@ class Programs {
   int run(Name program, Frame& frame, Time now, std::vector<Frame>& clones);
   // None unless that is to a neighbour. It changes nothing, so any thread may ask.
   std::optional<Way> way_to(Ipv4 address, Stamp stamp, Time now) const;
+  uint32_t bindings() const { return border_ ? 350'000 : 0; }  // as with 512 MB
   const bpf::Tables& shared() const { return *tables_; }
 
   // By its name in bpf/maps.hpp. Tables is in ".bss".

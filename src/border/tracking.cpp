@@ -11,7 +11,6 @@ namespace {
 
 constexpr Duration kRetryInterval = 5s;
 constexpr Duration kMeasureInterval = 250ms;
-constexpr int kReviewedAtOnce = 512;
 constexpr size_t kShares = 64;  // of a table that is nearly full
 // As long as connections wait for a lost exit.
 constexpr Duration kAddressIsAwaited = 35s;
@@ -28,20 +27,14 @@ void write_at(const Fd& file, off_t place, const T& value) {
   if (pwrite(file.get(), &value, sizeof value, place) < 0) log("cannot note whose connections are tracked");
 }
 
-uint32_t sender_of(const Holder& holder) {
-  return holder.phone != Mac{} ? bpf::sender_tag(static_cast<uint16_t>(holder.phone.number())) : 0;
-}
-
-uint32_t tags_of(const Holder& holder) { return sender_of(holder) << 16 | holder.tag; }
-
 }  // namespace
 
 Tracking::Tracking(EventLoop& loop, Kernel& kernel, const std::string& path)
-    : programs_(kernel.programs),
-      bindings_(kernel.exits.bindings()),
+    : bindings_(kernel.exits.bindings()),
       pool_(kernel.pool),
       file_(check(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), "cannot write " + path)),
       saved_(read_at<Header>(file_, 0)),
+      holders_(kernel.programs, bindings_, pool_, *this),
       worker_(loop) {
   if (saved_.pool != pool_.at(0)) check(ftruncate(file_.get(), 0), "cannot write " + path);
   saved_.pool = pool_.at(0);
@@ -80,50 +73,32 @@ off_t Tracking::place_of(Ipv4 address) const {
   return sizeof(Header) + pool_.index(address) * sizeof(Holder);
 }
 
-void Tracking::set_holder(Ipv4 address, Holder holder) {
-  write_at(file_, place_of(address), holder);
-  publish(programs_.holdings()[pool_.index(address)].tags, tags_of(holder));
-}
+Holder Tracking::noted(Ipv4 address) const { return read_at<Holder>(file_, place_of(address)); }
 
-// Their leases may have run out while no daemon ran.
+void Tracking::note(Ipv4 address, const Holder& holder) { write_at(file_, place_of(address), holder); }
+
 void Tracking::recall_holders() {
   using Page = std::array<Holder, 512>;
   for (uint32_t first = 0; first < pool_.size(); first += std::tuple_size_v<Page>) {
     Page page{};
     if (pread(file_.get(), &page, sizeof page, place_of(pool_.at(first))) <= 0) return;
     for (uint32_t i = 0; i < page.size() && first + i < pool_.size(); ++i) {
-      if (page[i].tag == 0) continue;
-      publish(programs_.holdings()[first + i].tags, tags_of(page[i]));
-      in_doubt_.try_emplace(pool_.at(first + i));
+      if (page[i].tag != 0) holders_.recall(pool_.at(first + i), page[i]);
     }
   }
 }
 
-void Tracking::on_event(const Event& event) {
-  ready_ |= event.kind == EventKind::ready;
-  if (event.kind >= EventKind::lease && event.kind <= EventKind::conflict && pool_.leasable(event.address))
-    in_doubt_[event.address] |= event.kind == EventKind::location;
-}
-
 Time Tracking::poll(Time now, const Router& router) {
-  const auto may_review = [&] { return ready_ && !in_doubt_.empty(); };
-  for (int count = 0; count < kReviewedAtOnce && may_review(); ++count) {
-    const auto next = in_doubt_.extract(in_doubt_.begin());
-    review(now, router, next.key(), next.mapped());
-  }
-  publish(programs_.tables().holders_reviewed, second_of(now));
-  if (std::exchange(saved_.kept_until, second_of(now)) != second_of(now)) {
-    write_at(file_, 0, saved_);
-    find_lapses(now);
-  }
+  const bool unfinished = holders_.review(now, router, lease_);
+  if (std::exchange(saved_.kept_until, second_of(now)) != second_of(now)) write_at(file_, 0, saved_);
   if (!worker_.busy() && bindings_.sweep_is_due()) sweep_bindings();
-  if (ready_ && now >= next_mending_ && !worker_.busy()) look_through_table();
+  if (ready() && now >= next_mending_ && !worker_.busy()) look_through_table();
   if (now >= not_before_ && !worker_.busy()) sweep(now);
   if (now >= next_measure_) {
     next_measure_ = now + kMeasureInterval;
-    measure_table();
+    measure_tables(now);
   }
-  return may_review() ? now : kNever;
+  return unfinished ? now : kNever;
 }
 
 void Tracking::note_answer(bool v4) {
@@ -161,68 +136,35 @@ void Tracking::look_through_table() {
   });
 }
 
-void Tracking::measure_table() try {
-  const uint64_t count = std::stoull(sysctls_.read("netfilter/nf_conntrack_count"));
-  const uint64_t most = std::stoull(sysctls_.read("netfilter/nf_conntrack_max"));
-  nearly_full_ = most != 0 && 10 * count > (nearly_full_ ? 8 : 9) * most;
-  share_ = most / kShares;
-  report_fault("tracking", nearly_full_
-                               ? "the kernel's table of connections is nearly full, so new ones take another "
-                                 "border or may fail; raise net.netfilter.nf_conntrack_max"
-                               : "");
-} catch (const std::system_error&) {
-  nearly_full_ = false;  // nothing is tracked until the firewall has been loaded
+void Tracking::measure_tables(Time now) {
+  const auto is_nearly_full = [](uint64_t count, uint64_t most, bool was) {
+    return most != 0 && 10 * count > (was ? 8 : 9) * most;
+  };
+  try {
+    const uint64_t count = std::stoull(sysctls_.read("netfilter/nf_conntrack_count"));
+    const uint64_t most = std::stoull(sysctls_.read("netfilter/nf_conntrack_max"));
+    share_ = is_nearly_full(count, most, share_.has_value()) ? std::optional(most / kShares) : std::nullopt;
+  } catch (const std::system_error&) {
+    share_.reset();  // nothing is tracked until the firewall has been loaded
+  }
+  report_fault("tracking", share_ ? "the kernel's table of connections is nearly full, so new ones take "
+                                    "another border or may fail; raise net.netfilter.nf_conntrack_max"
+                                  : "");
+  const bpf::Occupancy flows = bindings_.occupancy();
+  if (std::exchange(failures_, flows.failures) != flows.failures) failing_until_ = now + kRetryInterval;
+  lacks_room_ = now < failing_until_ || is_nearly_full(flows.bound, flows.places, lacks_room_);
+  report_fault("bindings", lacks_room_ ? "this border has little room for more flows, so new ones take "
+                                         "another border or may fail; give it more memory, or add a border"
+                                       : "");
 }
 
-// The table tells of them only when it frees their claims.
-void Tracking::find_lapses(Time now) {
-  const uint32_t second = second_of(now);
-  const std::span<const bpf::Holding> holdings = programs_.holdings();
-  for (uint32_t index = 0; index < holdings.size(); ++index) {
-    const uint32_t end = holdings[index].sure_until;
-    if (end != 0 && end <= second) in_doubt_.try_emplace(pool_.at(index));
-  }
-}
-
-// A lease that runs out ends nothing, since it may have been renewed beyond a split. Until another holder's
-// sweep is over, it is answered only in flows that name it, which the sweep spares by its MAC address.
-void Tracking::review(Time now, const Router& router, Ipv4 address, bool seen) {
-  const std::vector<LeaseView> leases = router.leases(address, 1);
-  const auto held = std::ranges::find(leases, true, &LeaseView::holder);
-  const bool leased = held != leases.end();
-  if (const auto holder = leased || seen ? router.holder(address) : std::nullopt) {
-    const auto last = read_at<Holder>(file_, place_of(address));
-    if (changing_hands_.contains(address) || last.differs_from(*holder)) {
-      if (holder->phone != Mac{}) changing_hands_.try_emplace(address, *holder);
-    } else if (last.phone == Mac{}) {
-      set_holder(address, *holder);
-    }
-  }
-  const bool sure = leased && !changing_hands_.contains(address);
-  publish(programs_.holdings()[pool_.index(address)].sure_until, sure ? second_of(now + held->remaining) : 0);
-  if (leased) {
-    unleased_.erase(address);
-  } else {
-    unleased_[address] = std::max(unleased_[address], seen ? now + lease_ : now);
-  }
-}
-
-// An address with no lease and no live flow is cleared in passing, so that its next holder awaits no sweep.
 void Tracking::sweep(Time now) {
-  const auto unwanted = std::make_shared<Unwanted>(Unwanted{lost_addresses_});
-  if (nearly_full_ && now >= next_culling_) unwanted->share = share_;
-  for (const auto& [address, holder] : changing_hands_) {
-    const bool alike = sender_of(holder) == programs_.holdings()[pool_.index(address)].sender();
-    unwanted->phones[address] = alike ? std::nullopt : std::optional(sender_of(holder));
-  }
-  const bool pressing = unwanted->share || !lost_addresses_.empty() || !changing_hands_.empty();
-  const bool routine = !unleased_.empty() && now >= next_routine_ && bindings_.swept();
+  const auto unwanted = std::make_shared<Unwanted>(Unwanted{lost_addresses_, holders_.successions()});
+  if (now >= next_culling_) unwanted->share = share_;
+  const bool pressing = unwanted->share || !lost_addresses_.empty() || !unwanted->phones.empty();
+  const bool routine = holders_.has_unleased() && now >= next_routine_ && bindings_.swept();
   if (!pressing && !routine) return;
-  if (routine) {
-    for (const auto& [address, from] : unleased_) {
-      if (now >= from) unwanted->idle_phones.insert(unwanted->idle_phones.end(), address);
-    }
-  }
+  if (routine) unwanted->idle_phones = holders_.abandoned(now);
   const auto forget = [this, unwanted, pressing] {
     std::erase_if(unwanted->idle_phones, [&](Ipv4 address) { return bindings_.idle(address).has_value(); });
     if (pressing || !unwanted->idle_phones.empty()) forget_connections(pool_, bindings_, *unwanted);
@@ -247,13 +189,8 @@ void Tracking::on_swept(const Unwanted& swept) {
     lost_addresses_.erase(address);
   }
   write_at(file_, 0, saved_);
-  for (const Ipv4 address : swept.idle_phones) {
-    if (!bindings_.idle(address) && unleased_.erase(address) != 0) set_holder(address, {});
-  }
-  for (const auto& [address, sender] : swept.phones) {
-    set_holder(address, changing_hands_.extract(address).mapped());
-    in_doubt_.try_emplace(address);
-  }
+  holders_.on_cleared(swept.idle_phones);
+  holders_.on_swept(swept.phones);
 }
 
 }  // namespace tidemesh::os

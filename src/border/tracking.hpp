@@ -4,6 +4,7 @@
 #include "core/event.hpp"
 #include "core/settings.hpp"
 #include "linux/io/worker.hpp"
+#include "linux/kernel/holders.hpp"
 #include "linux/kernel/kernel.hpp"
 #include "linux/kernel/sysctls.hpp"
 #include "router/router.hpp"
@@ -12,11 +13,11 @@ namespace tidemesh::os {
 
 // Ends the connections that a border's kernel would go on tracking after their phone's address has passed to
 // another, or the uplink has lost theirs. They outlive the daemon, so a file in memory says whose they are.
-class Tracking {
+class Tracking : Holders::Notes {
  public:
   Tracking(EventLoop& loop, Kernel& kernel, const std::string& path);
 
-  void on_event(const Event& event);
+  void on_event(const Event& event) { holders_.on_event(event); }
   void configure(const Settings& settings);
   // Any other may come back for a while, unless a new one has replaced it.
   void set_public_addresses(Time now, const std::set<Prefix>& addresses,
@@ -26,9 +27,9 @@ class Tracking {
     return std::ranges::count(saved_.public_addresses, address) != 0;
   }
   Time poll(Time now, const Router& router);
-  bool ready() const { return ready_; }
-  // The kernel's table, so that new connections had better take another border.
-  bool nearly_full() const { return nearly_full_; }
+  bool ready() const { return holders_.ready(); }
+  // The kernel's table or the programs', so that new connections had better take another border.
+  bool nearly_full() const { return share_ || lacks_room_; }
   uint16_t epoch() const { return epoch_; }  // as in Upstreams
 
   // Whether the uplink has answered this daemon's checks or an earlier one's, so that silence means its loss.
@@ -50,17 +51,15 @@ class Tracking {
   };
 
   off_t place_of(Ipv4 address) const;
-  void set_holder(Ipv4 address, Holder holder);
+  Holder noted(Ipv4 address) const override;
+  void note(Ipv4 address, const Holder& holder) override;
   void recall_holders();
-  void find_lapses(Time now);
-  void review(Time now, const Router& router, Ipv4 address, bool seen);
   void sweep(Time now);
   void on_swept(const Unwanted& swept);
   void look_through_table();
   void sweep_bindings();
-  void measure_table();
+  void measure_tables(Time now);
 
-  Programs& programs_;
   Bindings& bindings_;
   const Pool pool_;
   const Fd file_;
@@ -68,18 +67,17 @@ class Tracking {
   Duration lease_{};
   std::set<Ipv4> lost_addresses_;  // of those in `saved_`
   bool awaits_address_ = false;
-  bool ready_ = false;                     // until then, the table may lack an address's winner
-  std::map<Ipv4, bool> in_doubt_;          // and whether a phone has been seen with it; the pool bounds it
-  std::map<Ipv4, Holder> changing_hands_;  // to these; likewise
-  std::map<Ipv4, Time> unleased_;          // and from when their holders may be forgotten; likewise
+  Holders holders_;
   Time not_before_;
   Time next_routine_;  // sweep
   Sysctls sysctls_;
   Time next_mending_;
   Time next_measure_;
-  size_t share_ = 0;
+  std::optional<size_t> share_;  // for each phone, while the kernel's table is nearly full
   Time next_culling_;
-  bool nearly_full_ = false;
+  uint32_t failures_ = 0;  // as in bpf::Occupancy
+  Time failing_until_;
+  bool lacks_room_ = false;  // for bindings
   uint16_t epoch_ = 0;
   Worker worker_;  // last, since its jobs use the rest
 };

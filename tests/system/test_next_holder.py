@@ -7,13 +7,14 @@ from typing import Iterator
 
 import pytest
 
-from rig import Capture, Network, Phone, holds_for, wait_for
-from rig.border import POOL6, SERVER, SERVER6, add_border
+from rig import GATEWAY, POOL, Capture, Network, Phone, holds_for, wait_for
+from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet, open_uplink
 from rig.providers import DNS_QUERY, connect, family_of
 from test_beside_other_settings import ip
 from test_border_firewall import online_phone
 from test_errors_and_fragments import IP_MTU_DISCOVER, IP_PMTUDISC_OMIT
 from test_guards_fail_closed import district, heard
+from test_public_ports import bound
 from test_tracking import let_lease_end
 
 Pair = tuple[socket.socket, socket.socket]
@@ -165,3 +166,60 @@ def test_an_answer_keeps_its_phones_name_over_a_narrow_link(net: Network, addres
         losers.send((b"for the loser" * size)[:size])
         holds_for("nothing arrives", lambda: not frames.received(b"for the loser"), 1)
         assert rivals.beyond.number("guard_from_outside") != 0
+
+
+@pytest.mark.long
+def test_a_phone_from_beyond_a_split_is_reached_at_an_address_that_a_squatter_has_used(net: Network) -> None:
+    server = add_internet(net)
+    border = add_border(net, server)
+    open_uplink(border, SERVER)
+    server.run(f"ip route add {POOL} via 198.51.100.1")
+    lamp, home = net.router("lamp"), net.router("home")
+    net.link(border, lamp)
+    split = net.link(lamp, home)
+    net.start(border, lamp, home)
+    split.cut()
+    wait_for("the split", lambda: home.number("routers") == 1 and border.number("routers") == 2)
+    phone, squatter = net.phone("phone", home), net.phone("squatter", lamp)
+    squatter.run(f"ip address add {phone.lease(renew=True)}/14 dev wlan0")
+    squatter.run(f"ip route add default via {GATEWAY}")
+    squatter.wait_to_ping(SERVER)
+    squatter.leave()
+    time.sleep(12)
+    phone.roam(lamp)
+    phone.wait_to_ping(SERVER)
+    with bound(phone, port=5000) as near, bound(server, SERVER) as far:
+        def reached() -> bool:
+            far.sendto(b"hello", (phone.address, 5000))
+            return heard(near, 0.5)
+
+        wait_for("a datagram to come in", reached, 12)
+
+
+@pytest.mark.long
+def test_a_phone_from_beyond_a_split_has_its_own_connections_and_none_of_the_last_holders(net: Network) -> None:
+    server, border, lamp = district(net, lease_s=16)
+    home = net.router("home", True, ipv6=POOL6, lease_s=300)
+    split = net.link(lamp, home)
+    split.cut()
+    net.start(home)
+    first, second = online_phone(net, border, lamp), net.phone("second", home)
+    with contextlib.ExitStack() as stack:
+        def open_connection(phone: Phone) -> Pair:
+            near, far = connect(server, SERVER, phone)
+            return stack.enter_context(near), stack.enter_context(far)
+
+        _, firsts = open_connection(first)
+        let_lease_end(first, border, lamp, 0.1)
+        second.claim(first.address, home)
+        assert second.lease(renew=True, wish=first.address) == first.address
+        second.roam(lamp)
+        frames = Capture(second)
+        second.wait_to_ping(SERVER)
+        seconds = [open_connection(second)]
+        firsts.send(b"for the first")
+        assert_carries(seconds, b"on credit")
+        split.mend()
+        wait_for("the border to have the lease", lambda: bool(border.ctl("leases")))
+        holds_for("nothing else arrives", lambda: not frames.received(b"for the first"), 3)
+        assert_carries(seconds, b"news")

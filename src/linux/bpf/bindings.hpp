@@ -22,8 +22,10 @@ INLINE Binding* any_binding(__u32 owner, __u64 fingerprint) {
   return lookup<Binding>(&bindings, &key);
 }
 
+INLINE bool are_two_senders(__u32 one, __u32 other) { return one != 0 && other != 0 && one != other; }
+
 INLINE bool is_anothers(const Binding& binding, Origin origin) {
-  return binding.sender != 0 && origin.tag != 0 && binding.sender != origin.tag;
+  return are_two_senders(binding.sender, origin.tag);
 }
 
 INLINE Binding* binding_of(Origin origin, __u64 fingerprint) {
@@ -36,40 +38,53 @@ INLINE Holding* holding_of(__u32 owner) {
   return lookup<Holding>(&holdings, &index);
 }
 
-// A bare packet is taken for the noted phone's, so that its flow is not claimed for a rival after a merge.
-INLINE __u16 likely_sender(Origin origin) {
-  if (origin.tag != 0) return origin.tag;
-  const Holding* holding = holding_of(origin.owner);
-  return holding != nullptr ? holding->sender() : 0;
+// A bare packet names no sender, so its flow is taken for the noted phone's. That is a guess, which may keep
+// a rival's call from being drawn here after a merge, but refuses no packet.
+INLINE bool seems_anothers(const Binding& binding, Origin origin) {
+  const Holding* holding = binding.sender == 0 ? holding_of(origin.owner) : nullptr;
+  return holding != nullptr ? are_two_senders(holding->sender(), origin.tag) : is_anothers(binding, origin);
 }
 
-VERIFIED_ONCE bool note_client(__u32 owner, __u32 now) {
-  if (__u32* used = lookup<__u32>(&clients, &owner)) {
-    *used = now;
+// Counts a new flow toward its owner's share. False if it has no more.
+VERIFIED_ONCE bool admit_flow(__u32 owner, __u32 now) {
+  if (Client* client = lookup<Client>(&clients, &owner)) {
+    if (client->flows >= tables.occupancy.share()) return false;
+    *client = {now, client->flows + 1};
+    return true;
+  }
+  const Client first{now, 1};
+  if (helper<BPF_FUNC_map_update_elem>(&clients, &owner, &first, __u64{BPF_ANY}) != 0) {
+    ++tables.occupancy.failures;
     return false;
   }
-  helper<BPF_FUNC_map_update_elem>(&clients, &owner, &now, __u64{BPF_ANY});
   tables.steering.new_clients.add(owner);
   return true;
 }
 
-// The budget keeps one phone from filling the table between two sweeps.
-VERIFIED_ONCE bool bind_flow(__u64 origin, __u64 fingerprint, __u32 state, __u32 number) {
-  const __u32 owner = __builtin_bit_cast(Origin, origin).owner;
-  const __u16 tag = likely_sender(__builtin_bit_cast(Origin, origin));
+// The budget bounds what one phone adds between two sweeps, marks included.
+VERIFIED_ONCE bool bind_flow(__u64 from, __u64 fingerprint, __u32 state, __u32 number) {
+  const auto origin = __builtin_bit_cast(Origin, from);
   const __u32 now = current_beat();
-  const Binding::Key key{fingerprint, owner};
-  const Binding binding{now, now, number, tag, static_cast<Binding::State>(state)};
-  if (!afford_own(Budget::flows, owner, 2000, 8000) ||
-      helper<BPF_FUNC_map_update_elem>(&bindings, &key, &binding, __u64{BPF_ANY}) != 0)
+  const Binding::Key key{fingerprint, origin.owner};
+  const Binding binding{now, now, number, origin.tag, static_cast<Binding::State>(state)};
+  if (!afford_own(Budget::flows, origin.owner, 2000, 8000) ||
+      (state != Binding::marked && !admit_flow(origin.owner, now)))
     return false;
-  if (state != Binding::marked) note_client(owner, now);
+  const bool bound = helper<BPF_FUNC_map_update_elem>(&bindings, &key, &binding, __u64{BPF_ANY}) == 0;
+  __sync_fetch_and_add(bound ? &tables.occupancy.bound : &tables.occupancy.failures, 1);
+  return bound;
+}
+
+VERIFIED_ONCE bool date_client(__u32 owner, __u32 now) {
+  Client* client = lookup<Client>(&clients, &owner);
+  if (client == nullptr) return admit_flow(owner, now);
+  client->used = now;
   return true;
 }
 
 INLINE void use(Binding& binding, __u32 owner) {
   const __u32 now = current_beat();
-  if ((now ^ binding.used) >= kBeatsPerSecond) note_client(owner, now);
+  if ((now ^ binding.used) >= kBeatsPerSecond) date_client(owner, now);
   binding.used = now;
 }
 
@@ -97,9 +112,16 @@ VERIFIED_ONCE Passage let_flow_out(__u64 from, __u64 fingerprint, bool named, __
     return unknown_flow();
   use(*binding, origin.owner);
   if (role != Role::opening) binding->state = Binding::open;
-  if (binding->sender == 0) binding->sender = likely_sender(origin);
+  if (binding->sender == 0) binding->sender = origin.tag;
+  binding->unsolicited = 0;
   binding->finished |= finished_by(role, kPhoneFinished);
   return Passage::leaves;
+}
+
+// Before the first sweep, it may be of a flow that some phone opened under the last daemon.
+INLINE void bind_unsolicited(__u32 owner, __u64 fingerprint) {
+  if (!bind_flow(__builtin_bit_cast(__u64, Origin{owner}), fingerprint, Binding::open, 0)) return;
+  if (Binding* binding = any_binding(owner, fingerprint)) binding->unsolicited = tables.steering.swept != 0;
 }
 
 // For a packet that the firewall has passed. If that `may_begin` a flow, the phone's answers will find it
@@ -108,7 +130,7 @@ VERIFIED_ONCE bool let_flow_in(__u32 owner, __u64 fingerprint, Role role, __u32 
   if (role == Role::query) return false;
   Binding* binding = any_binding(owner, fingerprint);
   if (binding == nullptr || binding->state == Binding::marked || (may_begin && role == Role::opening)) {
-    if (may_begin) bind_flow(__builtin_bit_cast(__u64, Origin{owner}), fingerprint, Binding::open, 0);
+    if (may_begin) bind_unsolicited(owner, fingerprint);
     return false;
   }
   use(*binding, owner);

@@ -214,6 +214,7 @@ struct Binding {
   State state;
   __u8 finished : 2;
   __u8 answered : 1;
+  __u8 unsolicited : 1;  // it came from outside, and no phone has sent on it
 };
 
 // The last few numbers that the programs have had to tell the daemon.

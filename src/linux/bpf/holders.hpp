@@ -39,7 +39,9 @@ VERIFIED_ONCE __u32 name_owner(__u32 owner, __u64 fingerprint, __u32 bits, __u32
   if (holding == nullptr) return 0;
   const Binding* binding = any_binding(owner, fingerprint);
   const __u32 sender = binding != nullptr ? sender_to(*binding, fingerprint, bits) : 0;
-  const __u32 name = sender != 0 && sender != holding->sender() ? kAsSender | sender : holding->tag();
+  // What answers no phone is for whoever has the address.
+  const __u32 noted = binding != nullptr && binding->unsolicited != 0 ? 0 : holding->tag();
+  const __u32 name = sender != 0 && sender != holding->sender() ? kAsSender | sender : noted;
   if (fragment != 0) first = {~owner, fragment, {name}};
   return name;
 }

@@ -39,9 +39,9 @@ MAP(places, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kHops, HopKey, __u8);
 // By owner_of(), and then by Hint::key().
 MAP(plans, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kPhones, __u32, Plan);
 MAP(hints, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kHints, __u64, Hint);
-// These get their sizes on a border. A client is an owner that has bindings, with the beat of their last use.
+// These get their sizes on a border.
 MAP(bindings, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, 1, Binding::Key, Binding);
-MAP(clients, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, 1, __u32, __u32);
+MAP(clients, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, 1, __u32, Client);
 MAP(windows, BPF_MAP_TYPE_LRU_HASH, 0, 1, ConnectionKey, Window);
 // Of Alerts. One that finds no room is raised again soon.
 RING(alerts, 4096);

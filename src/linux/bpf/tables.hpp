@@ -5,6 +5,7 @@
 #include "linux/bpf/garden_table.hpp"
 #include "linux/bpf/holding.hpp"
 #include "linux/bpf/itinerary.hpp"
+#include "linux/bpf/occupancy.hpp"
 #include "linux/bpf/outlet.hpp"
 #include "linux/bpf/provider_gauge.hpp"
 #include "linux/bpf/router_rows.hpp"
@@ -30,9 +31,9 @@ inline constexpr __u32 kNetworks = 512;
 inline constexpr __u32 kStrandedSyns = 256;
 inline constexpr __u32 kFirstFragments = 256;
 inline constexpr __u32 kHints = 1 << 14;
-// The phones whose flows a border can record, those flows, and the connections that it can slow.
-inline constexpr __u32 kClients = 1 << 15;
-inline constexpr __u32 kBindings = 1 << 18;
+// The most flows that a border records however much memory it has, since each sweep walks all their buckets.
+inline constexpr __u32 kMostBindings = 1 << 20;
+// The connections that it can slow.
 inline constexpr __u32 kWindows = 1 << 14;
 inline constexpr __u32 kLongestCopy = 9000;  // what the daemon can read in one piece
 inline constexpr __u32 kRecentExits = 512;
@@ -201,6 +202,7 @@ struct Tables {
   WayOut way_out;
   __u32 no_default_since[2];  // the second at which the mesh's route went, or 0: IPv6, then IPv4
   Steering steering;
+  Occupancy occupancy;
   __u32 outbound;  // this router's IPv4 address for the internet, in host byte order, which ends in its id
   // Interfaces, or 0.
   __u32 access;

@@ -27,7 +27,7 @@ INLINE __u32 marked_exit(const Binding* binding) {
 INLINE Claim claim_datagram(__u64 from, __u64 fingerprint, Claim claim) {
   const auto origin = __builtin_bit_cast(Origin, from);
   const Binding* binding = any_binding(origin.owner, fingerprint);
-  if (binding != nullptr && is_anothers(*binding, origin))
+  if (binding != nullptr && seems_anothers(*binding, origin))
     return {claim.exit != 0 ? claim.exit : own_exit(), claim.bid};
   if (binding != nullptr && binding->state == Binding::open) {
     const Bid bid = binding->bid(current_beat());

@@ -14,6 +14,8 @@ using Stage = TrackedFlow::Stage;
 constexpr Duration kSweepEvery = 2s;
 // So a large table takes only a part of a processor.
 constexpr int kRestPerWork = 30;
+// A sweep's time may be that of a starved daemon, and says little of the next.
+constexpr Duration kLongestRest = 20s;
 // A packet reaches connection tracking a moment after the programs have dated it.
 constexpr Duration kMargin = 1s;
 // A router sends a datagram straight to its exit for 25 s after the last.
@@ -60,23 +62,41 @@ std::optional<Binding> Bindings::find(const TrackedFlow& flow) const {
   return maps_.flows().bindings->read(&key, &binding) ? std::optional(binding) : std::nullopt;
 }
 
-void Bindings::forget(const TrackedFlow& connection) const {
-  const Binding::Key key{fingerprint_of(connection), connection.owner.value};
-  maps_.flows().bindings->erase(&key);
+uint32_t Bindings::sender_of(const TrackedFlow& flow) const {
+  const std::optional<Binding> binding = find(flow);
+  const uint32_t peer = bpf::peer_bits(address_in_maps(flow.peer), static_cast<uint16_t>(flow.ports));
+  return binding ? sender_to(*binding, fingerprint_of(flow), peer) : 0;
+}
+
+// A socket's binding may have other entries, and is left to the sweep, unless it is a former holder's.
+void Bindings::forget(const TrackedFlow& flow, const Successions& successions) const {
+  const auto step = successions.find(flow.owner);
+  const bool former =
+      step != successions.end() && !step->second.spares(find(flow).value_or(Binding{}).sender);
+  const Binding::Key key{fingerprint_of(flow), flow.owner.value};
+  if (flow.protocol == IPPROTO_TCP || former) maps_.flows().bindings->erase(&key);
 }
 
 std::optional<Duration> Bindings::idle(Ipv4 owner) const {
-  uint32_t used = 0;
-  return maps_.flows().clients->read(&owner, &used) ? std::optional(since(used, maps_.now())) : std::nullopt;
+  bpf::Client client{};
+  if (!maps_.flows().clients->read(&owner, &client)) return std::nullopt;
+  return since(client.used, maps_.now());
+}
+
+bpf::Occupancy Bindings::occupancy() const {
+  bpf::Occupancy& shared = maps_.tables().occupancy;
+  return {shared.places, std::atomic_ref(shared.bound), std::atomic_ref(shared.failures)};
 }
 
 bool Bindings::sweep_is_due() const {
   const std::scoped_lock lock(mutex_);
-  return maps_.now() >= next_sweep_ || (in_charge() && !swept());
+  // Only a sweep frees places, so a rest ends once half of those that were free have gone.
+  const bool filling = occupancy().free() <= free_after_sweep_ / 2 && maps_.now() >= swept_at_ + kSweepEvery;
+  return maps_.now() >= next_sweep_ || filling || (in_charge() && !swept());
 }
 
 // The last daemon's programs know how old a flow is. One that they have lost began after the last sweep.
-void Bindings::add(const Binding::Key& key, const TrackedFlow& flow) {
+bool Bindings::add(const Binding::Key& key, const TrackedFlow& flow) {
   union {
     Binding::Key key;
     Binding binding;
@@ -84,7 +104,7 @@ void Bindings::add(const Binding::Key& key, const TrackedFlow& flow) {
   bpf::Question question{bpf::Question::binding};
   if (in_charge() || !hub_.ask(question, std::as_writable_bytes(std::span(&content, 1))) ||
       question.kind != bpf::Question::found) {
-    if (flow.protocol == IPPROTO_UDP && flow.ports % 0x10000 == kDns) return;
+    if (flow.protocol == IPPROTO_UDP && flow.ports % 0x10000 == kDns) return false;
     const Time now = maps_.now();
     // One that was never answered has not worked here, and must not outbid its exit once it does.
     const Duration age = flow.answered ? now - std::max(last_sweep_, now - kUnknownAge) : 0s;
@@ -93,23 +113,28 @@ void Bindings::add(const Binding::Key& key, const TrackedFlow& flow) {
                        .state = state_at(flow.stage),
                        .answered = flow.answered};
   }
-  maps_.flows().bindings->put(&key, &content.binding, BPF_NOEXIST);
+  return maps_.flows().bindings->put(&key, &content.binding, BPF_NOEXIST) == 0;
 }
 
 void Bindings::sweep(const std::function<void(const Each&)>& list) {
   const Time began = maps_.now();
   const bool whole = in_charge();
   Map& bindings = *maps_.flows().bindings;
+  const uint32_t counted = occupancy().bound;
   std::vector<Binding::Key> keys = bindings.keys<Binding::Key>();
   std::ranges::sort(keys, {}, order_of);
   std::vector<bool> tracked(keys.size());
   std::vector<Ipv4> owners;
+  std::vector<Ipv4> bound;  // an owner for each binding that stays
   const auto on_flow = [&](const TrackedFlow& flow) {
     const Binding::Key key{fingerprint_of(flow), flow.owner.value};
     const auto found = std::ranges::lower_bound(keys, order_of(key), {}, order_of);
     const bool known = found != keys.end() && order_of(*found) == order_of(key);
     if (flow.stage != Stage::over && (known || flow.ports % 0x10000 != kDns)) owners.push_back(flow.owner);
-    if (!known) return add(key, flow);
+    if (!known) {
+      if (add(key, flow)) bound.push_back(flow.owner);
+      return;
+    }
     tracked[found - keys.begin()] = true;
     // The last programs have seen more of it since it was copied.
     if (Binding binding{}; !swept() && bindings.read(&key, &binding) && binding.state != Binding::marked) {
@@ -124,7 +149,10 @@ void Bindings::sweep(const std::function<void(const Each&)>& list) {
     if (whole) publish(maps_.tables().steering.swept, 1);
     last_sweep_ = began;
     const std::scoped_lock lock(mutex_);
-    next_sweep_ = began + std::max(kSweepEvery, kRestPerWork * (maps_.now() - began));
+    swept_at_ = maps_.now();
+    next_sweep_ =
+        std::clamp(began + kRestPerWork * (swept_at_ - began), began + kSweepEvery, swept_at_ + kLongestRest);
+    free_after_sweep_ = occupancy().free();
   };
   try {
     list(on_flow);
@@ -133,37 +161,53 @@ void Bindings::sweep(const std::function<void(const Each&)>& list) {
     throw;
   }
   for (size_t place = 0; place < keys.size(); ++place) {
-    Binding binding{};
-    if (tracked[place] || !bindings.read(&keys[place], &binding)) continue;
-    // A datagram is tracked anew as it leaves, but a segment of a forgotten connection is dropped.
-    const bool tcp = (keys[place].fingerprint & bpf::kFlowIsTcp) != 0;
-    const Duration kept = !tcp && binding.state == Binding::open ? kLifeOfHint + kMargin : kMargin;
-    if (since(tcp ? binding.born : binding.used, began) > kept) bindings.erase(&keys[place]);
+    if (tracked[place] || outlives_tracking(keys[place], began)) {
+      bound.push_back({static_cast<uint32_t>(keys[place].owner)});
+    } else {
+      bindings.erase(&keys[place]);
+    }
   }
-  keep_clients(std::move(owners), began);
+  // The programs have gone on counting meanwhile.
+  std::atomic_ref(maps_.tables().occupancy.bound) += static_cast<uint32_t>(bound.size()) - counted;
+  keep_clients(std::move(owners), std::move(bound), began);
   finish();
 }
 
-// `owners` has one for each flow.
-void Bindings::keep_clients(std::vector<Ipv4> owners, Time began) {
+// A datagram is tracked anew as it leaves, but a segment of a forgotten connection is dropped.
+bool Bindings::outlives_tracking(const Binding::Key& key, Time now) const {
+  Binding binding{};
+  if (!maps_.flows().bindings->read(&key, &binding)) return false;
+  const bool tcp = (key.fingerprint & bpf::kFlowIsTcp) != 0;
+  const Duration kept = !tcp && binding.state == Binding::open ? kLifeOfHint + kMargin : kMargin;
+  return since(tcp ? binding.born : binding.used, now) <= kept;
+}
+
+// `owners` has one for each live flow, and `bound` for each binding.
+void Bindings::keep_clients(std::vector<Ipv4> owners, std::vector<Ipv4> bound, Time began) {
   const auto is_phone = [&](Ipv4 owner) { return owner.value - maps_.tables().pool < maps_.tables().size; };
   flows_ = std::ranges::count_if(owners, is_phone);
   std::ranges::sort(owners);
   owners.erase(std::unique(owners.begin(), owners.end()), owners.end());
   phones_ = std::ranges::count_if(owners, is_phone);
+  std::ranges::sort(bound);
+  const auto flows_of = [&](Ipv4 owner) -> uint32_t { return std::ranges::equal_range(bound, owner).size(); };
   Map& clients = *maps_.flows().clients;
   std::vector<Ipv4> known = clients.keys<Ipv4>();
   std::ranges::sort(known);
-  const uint32_t now = beat_before(began, 0s);
-  for (const Ipv4 owner : owners) {
-    if (!std::ranges::binary_search(known, owner) && clients.put(&owner, &now, BPF_NOEXIST) == 0)
-      maps_.tables().steering.new_clients.add(owner.value);
-  }
   for (const Ipv4 owner : known) {
+    bpf::Client client{};
+    if (!clients.read(&owner, &client)) continue;
     // The programs date a client only once a second.
-    if (uint32_t used = 0; !std::ranges::binary_search(owners, owner) && clients.read(&owner, &used) &&
-                           since(used, began) > 2 * kMargin)
+    if (!std::ranges::binary_search(owners, owner) && since(client.used, began) > 2 * kMargin) {
       clients.erase(&owner);
+    } else if (std::exchange(client.flows, flows_of(owner)) != flows_of(owner)) {
+      clients.put(&owner, &client, BPF_EXIST);
+    }
+  }
+  for (const Ipv4 owner : owners) {
+    if (std::ranges::binary_search(known, owner)) continue;
+    const bpf::Client client{beat_before(began, 0s), flows_of(owner)};
+    if (clients.put(&owner, &client, BPF_NOEXIST) == 0) maps_.tables().steering.new_clients.add(owner.value);
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "linux/kernel/hub.hpp"
 #include "linux/kernel/maps.hpp"
+#include "linux/kernel/succession.hpp"
 
 namespace tidemesh::os {
 
@@ -40,22 +41,28 @@ class Bindings {
 
   uint64_t fingerprint_of(const TrackedFlow& flow) const;
   std::optional<bpf::Binding> find(const TrackedFlow& flow) const;
+  // The bpf::sender_tag() of the phone that is known to have sent on it, or 0.
+  uint32_t sender_of(const TrackedFlow& flow) const;
   // Connection tracking has been made to.
-  void forget(const TrackedFlow& connection) const;
+  void forget(const TrackedFlow& flow, const Successions& successions) const;
   // How long ago a packet of any of its flows passed, if it has flows.
   std::optional<Duration> idle(Ipv4 owner) const;
   Carried carried() const { return {phones_, flows_}; }
+  bpf::Occupancy occupancy() const;
 
  private:
   bool in_charge() const { return std::atomic_ref(maps_.tables().in_charge) != 0; }
-  void add(const bpf::Binding::Key& key, const TrackedFlow& flow);
-  void keep_clients(std::vector<Ipv4> owners, Time began);
+  bool add(const bpf::Binding::Key& key, const TrackedFlow& flow);
+  bool outlives_tracking(const bpf::Binding::Key& key, Time now) const;
+  void keep_clients(std::vector<Ipv4> owners, std::vector<Ipv4> bound, Time began);
 
   Maps& maps_;
   Hub& hub_;
   Time last_sweep_ = Time::min();
-  mutable std::mutex mutex_;  // for the next, since 32-bit MIPS has no atomics so wide
+  mutable std::mutex mutex_;  // for the next three, since 32-bit MIPS has no atomics so wide
+  Time swept_at_ = Time::min();
   Time next_sweep_ = Time::min();
+  uint32_t free_after_sweep_ = 0;
   std::atomic<uint32_t> phones_ = 0;
   std::atomic<uint32_t> flows_ = 0;
 };

@@ -6,6 +6,7 @@
 
 #include "linux/kernel/exits.hpp"
 #include "linux/kernel/surroundings.hpp"
+#include "linux/kernel/tracked_flows.hpp"
 
 namespace tidemesh::os {
 namespace {
@@ -362,11 +363,8 @@ void InterfaceSetup::set_up_tracking() {
     at_least(timeout, 7200);
   // RFC 4787 asks for two minutes, and a phone's router keeps the flow's exit for three.
   for (const char* timeout : {"udp_timeout", "udp_timeout_stream"}) at_least(timeout, 180);
-  // At about 330 bytes each, a full table takes a sixth of the memory.
-  const uint64_t memory = uint64_t{1} * sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  const uint64_t connections = std::min<uint64_t>(memory / 2048, 1 << 22);
-  at_least("buckets", connections / 2);
-  at_least("max", connections);
+  at_least("buckets", most_connections() / 2);
+  at_least("max", most_connections());
 }
 
 // Paths are not symmetric, and a packet may leave by the interface that it came in on. An interface with no

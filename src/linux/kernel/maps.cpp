@@ -50,19 +50,20 @@ bpf::Stops stops_of(const Stops& stops) {
   return coded;
 }
 
-std::map<std::string, uint32_t> Maps::sizes(const Pool& pool, bool border) {
+std::map<std::string, uint32_t> Maps::sizes(const Pool& pool, uint32_t bindings) {
   std::map<std::string, uint32_t> sizes{
       {"hosts", pool.size() * sizeof(bpf::HostEntry) / sizeof(bpf::HostGroup)}};
-  if (border) {
+  if (bindings != 0) {
     sizes.insert({{"holdings", pool.size()},
-                  {"bindings", bpf::kBindings},
-                  {"clients", bpf::kClients},
+                  {"bindings", bindings},
+                  // Every owner that can have a binding, or the border would say that it has none.
+                  {"clients", std::min(pool.size() + bpf::kAnchors, bindings)},
                   {"windows", bpf::kWindows}});
   }
   return sizes;
 }
 
-Maps::Maps(const Pool& pool, bool border, const Place& place)
+Maps::Maps(const Pool& pool, uint32_t bindings, const Place& place)
     : now_(place.now),
       tables_map_(place.open(".bss")),
       hosts_map_(place.open("hosts")),
@@ -77,11 +78,13 @@ Maps::Maps(const Pool& pool, bool border, const Place& place)
       flows_{place.open("plans"), place.open("hints"), place.open("bindings"), place.open("clients")},
       tables_(tables_map_->share(sizeof(bpf::Tables))),
       hosts_(hosts_map_->share(pool.size() * sizeof(bpf::HostEntry))) {
+  const bool border = bindings != 0;
   if (border) holdings_ = place.open("holdings")->share(pool.size() * sizeof(bpf::Holding));
   tables().pool = pool.at(0).value;
   tables().size = pool.size();
   tables().way_out = border ? bpf::WayOut::networks : bpf::WayOut::none;
   tables().salt = place.salt;
+  tables().occupancy.places = bindings;
   if (pool.ipv6) tables().pool6 = Reader(pool.ipv6->bytes).u64();
   std::ranges::copy(kGatewayMac.bytes, tables().gateway_mac);
   set_prefix(pool.ipv4, 0);

@@ -45,9 +45,10 @@ class Maps {
     uint64_t salt = 0;
   };
 
-  // The entries of the maps that are to be loaded with another size than they declare.
-  static std::map<std::string, uint32_t> sizes(const Pool& pool, bool border);
-  Maps(const Pool& pool, bool border, const Place& place);
+  // The entries of the maps that are to be loaded with another size than they declare. Only a border has
+  // bindings.
+  static std::map<std::string, uint32_t> sizes(const Pool& pool, uint32_t bindings);
+  Maps(const Pool& pool, uint32_t bindings, const Place& place);
 
   // Those of docs/exits.md.
   struct Flows {

@@ -12,6 +12,7 @@
 #include "linux/io/text.hpp"
 #include "linux/kernel/bpf_object.hpp"
 #include "linux/kernel/put_entry.hpp"
+#include "linux/kernel/tracked_flows.hpp"
 
 namespace tidemesh::os {
 namespace {
@@ -88,13 +89,15 @@ void load(bpf_object* object) {
   fail(-result, "cannot load the BPF programs");
 }
 
+uint32_t bindings_for(bool border) { return border ? std::min(most_connections(), bpf::kMostBindings) : 0; }
+
 std::shared_ptr<bpf_object> load_for(const Pool& pool, bool border) {
   libbpf_set_print(nullptr);
   const Buffer file = bpf_object_file();
   std::shared_ptr<bpf_object> object(bpf_object__open_mem(file.data(), file.size(), nullptr),
                                      bpf_object__close);
   if (!object) fail(errno, "cannot open the BPF programs");
-  for (const auto& [name, entries] : Maps::sizes(pool, border))
+  for (const auto& [name, entries] : Maps::sizes(pool, bindings_for(border)))
     bpf_map__set_max_entries(bpf_object__find_map_by_name(object.get(), name.c_str()), entries);
   const uint32_t has_uplink = border ? 1 : 0;
   check(bpf_map__set_initial_value(bpf_object__find_map_by_name(object.get(), ".rodata"), &has_uplink,
@@ -109,7 +112,7 @@ std::shared_ptr<bpf_object> load_for(const Pool& pool, bool border) {
 Programs::Programs(const Pool& pool, bool border) : Programs(pool, border, load_for(pool, border).get()) {}
 
 Programs::Programs(const Pool& pool, bool border, const bpf_object* object)
-    : Maps(pool, border, place_of(object)) {
+    : Maps(pool, bindings_for(border), place_of(object)) {
   const auto map = [&](const char* name) { return keep_map(object, name); };
   alerts_ = map("alerts");
   windows_ = map("windows");

@@ -84,6 +84,12 @@ void change_entry(Netlink& netlink, const Request& request) {
 
 }  // namespace
 
+// With their bindings they take about 450 bytes each, so 512 MB has room for a district's 300,000.
+uint32_t most_connections() {
+  const uint64_t memory = uint64_t{1} * sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  return std::min<uint64_t>(memory / 1536, 1 << 22);
+}
+
 void read_tracked_flows(const Pool& pool, const Bindings::Each& each) {
   // Without it, nothing has been tracked since the machine started.
   const std::string timeout = "netfilter/nf_conntrack_tcp_timeout_established";
@@ -173,14 +179,7 @@ void forget_connections(const Pool& pool, const Bindings& bindings, const Unwant
     const auto heir = unwanted.phones.find(flow->owner);
     if (heir == unwanted.phones.end())
       return unwanted.idle_phones.contains(flow->owner) && !bindings.idle(flow->owner);
-    const std::optional<bpf::Binding> binding = bindings.find(*flow);
-    const uint32_t peer = bpf::peer_bits(address_in_maps(flow->peer), static_cast<uint16_t>(flow->ports));
-    return !binding || sender_to(*binding, bindings.fingerprint_of(*flow), peer) != heir->second;
-  };
-  const auto is_a_former_holders = [&](const TrackedFlow& flow) {
-    const auto heir = unwanted.phones.find(flow.owner);
-    return heir != unwanted.phones.end() &&
-           bindings.find(flow).value_or(bpf::Binding{}).sender != heir->second;
+    return !heir->second.spares(bindings.sender_of(*flow));
   };
   std::map<Ipv4, size_t> counts;  // the pool bounds it
   Netlink deleter(0, NETLINK_NETFILTER);
@@ -195,9 +194,8 @@ void forget_connections(const Pool& pool, const Bindings& bindings, const Unwant
         (translated || !is_unwanted(entry.nested(CTA_TUPLE_REPLY))))
       return;
     change_entry(deleter, request_about(kDeleteTracked, header, entry));
-    // A socket's binding may have other entries, and is left to the sweep, unless it names a former holder.
-    const std::optional<TrackedFlow> flow = flow_of(pool, entry.nested(CTA_TUPLE_ORIG));
-    if (flow && (flow->protocol == IPPROTO_TCP || is_a_former_holders(*flow))) bindings.forget(*flow);
+    if (const auto flow = flow_of(pool, entry.nested(CTA_TUPLE_ORIG)))
+      bindings.forget(*flow, unwanted.phones);
   };
   Netlink(0, NETLINK_NETFILTER).dump<nfgenmsg>(kGetTracked, on_entry);
 }

@@ -8,6 +8,9 @@
 
 namespace tidemesh::os {
 
+// For which a border has the memory.
+uint32_t most_connections();
+
 // Each flow of a phone's or a router's that the kernel tracks, and so may be translating, whichever daemon or
 // release let it out. Throws if the kernel cannot list them.
 void read_tracked_flows(const Pool& pool, const Bindings::Each& each);
@@ -35,10 +38,9 @@ inline Ipv4 stand_in_for(Ipv4 phone) { return {241U << 24 | (phone.value & 0xfff
 
 struct Unwanted {
   std::set<Ipv4> public_addresses;  // to which they are translated
-  // In both families, but for the flows of that bpf::sender_tag().
-  std::map<Ipv4, std::optional<uint32_t>> phones;
-  std::set<Ipv4> idle_phones;   // unless they have a live flow by then
-  std::optional<size_t> share;  // beyond which any phone's are
+  Successions phones;               // in both families, but for the flows that it spares
+  std::set<Ipv4> idle_phones;       // unless they have a live flow by then
+  std::optional<size_t> share;      // beyond which any phone's are
 };
 
 // Has the kernel forget those connections. It walks them all, so it is not for the event loop. Throws if the
