@@ -61,7 +61,8 @@ def with_links_at_their_longest(record: Record) -> Record:
     """A record dates each link as up for as short a time as it may have been. This is the other extreme."""
     faults = [fault._replace(t=fault.t + (fault.took_s if fault.what == "cut" else -fault.took_s))
               for fault in record.faults]
-    return replace(record, faults=sorted(faults, key=lambda fault: fault.t))
+    faults.sort(key=lambda fault: fault.t)
+    return replace(record, faults=faults)
 
 
 class Truth:
