@@ -13,6 +13,7 @@ Two parts, which do not trust each other.
   tries random blocks. No daemon takes part, and the BPF programs are unchanged.
 - **The record comes from connection tracking,** not from that map. So it stays true when the map is flushed, when two
   processors deal one block at once, or when the operator's own NAT comes first. Those give two users, and then nobody is named.
+  That [named innocent phones](bugs/abuse-report-names-the-wrong-phone.md), so since 0.7 the map is read too.
 
 The files are the lease history's, with its seals, its test of the clock and its erasing. The question is an inquiry.
 

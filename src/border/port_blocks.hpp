@@ -11,23 +11,17 @@ inline constexpr uint16_t kFirstShared = 32768;
 inline constexpr uint16_t kPortsInBlock = 64;
 inline constexpr size_t kPortBlocks = (kFirstShared - kFirstInBlocks) / kPortsInBlock;
 
+constexpr bool among_blocks(uint16_t port) { return port >= kFirstInBlocks && port < kFirstShared; }
+constexpr uint16_t first_of_block(uint16_t port) { return port - port % kPortsInBlock; }
+
+// A phone keeps its block for this long after its last packet.
+inline constexpr Duration kBlockKeptFor = 5min;
+// The sets of that table that say who has used the blocks' ports.
+inline constexpr const char* kBlocksAddress = "address";
+inline constexpr const char* kBlocksOwners = "owners";  // the numbers of their blocks, from 1
+inline constexpr const char* kBlocksStrays = "strays";  // ports that were lately used by any but the owner
+
 // The table kPortsTable, in nft's language. Loading it again takes no block from a phone.
 std::string port_blocks_table(const std::string& uplink, const Surroundings& surroundings);
-
-// A block or a shared port, and an address that is translated to it. Or one port that the border itself uses,
-// which may lie in any block: `inner` is then `outer`.
-struct PortUse {
-  static bool in_block(uint16_t port) { return port >= kFirstInBlocks && port < kFirstShared; }
-  static uint16_t first_with(uint16_t port) { return in_block(port) ? port - port % kPortsInBlock : port; }
-
-  Ipv4 outer;
-  uint16_t first_port = 0;
-  Ipv4 inner;
-  auto operator<=>(const PortUse&) const = default;
-};
-
-// In order, by connection tracking, so whichever NAT chose them. It walks all connections, and throws if the
-// kernel refuses.
-std::vector<PortUse> read_port_uses(const Pool& pool);
 
 }  // namespace tidemesh::os

@@ -11,15 +11,20 @@ namespace {
 // For the asker's next wave.
 constexpr Duration kKeptFor = 30s;
 
-// Only if the record leaves no doubt.
-std::optional<Mac> only_phone_in(const Findings& findings) {
+// Only if its lease covers the time itself, the record has no gap there, and no other is anywhere near.
+std::optional<Mac> only_phone_at(WallTime time, const Findings& findings) {
+  if (std::ranges::any_of(findings.gaps,
+                          [&](const Gap& gap) { return gap.from <= time && time <= gap.until; }))
+    return std::nullopt;
   std::optional<Mac> phone;
+  bool covered = false;
   for (const Stay& stay : findings.stays) {
     if (stay.when != Stay::When::then && stay.when != Stay::When::perhaps) continue;
     if (!stay.phone || phone.value_or(*stay.phone) != stay.phone) return std::nullopt;
     phone = stay.phone;
+    covered |= stay.when == Stay::When::then && stay.from <= time && time <= stay.until;
   }
-  return std::ranges::count(findings.stays, Stay::When::then, &Stay::when) != 0 ? phone : std::nullopt;
+  return covered ? phone : std::nullopt;
 }
 
 }  // namespace
@@ -65,7 +70,7 @@ Answer port_lines(const PortQuestion& question, const Roster::List& routers, con
     all["borders"].push_back(std::move(border));
   }
   all["unheard"] = unheard;
-  if (named.size() == 1) all["phone"] = named.front();
+  if (named.size() == 1 && all["searching"] == false) all["phone"] = named.front();
   return one_object(all);
 }
 
@@ -108,20 +113,22 @@ Buffer PortAnswers::answer(const std::string& query) try {
 }
 
 Json PortAnswers::outcome_of(const PortQuestion& question, const Search& search) {
-  const bool in_block = os::PortUse::in_block(question.port);
   Json outcome{{"state", !search.error.empty()   ? "disk_fails"
                          : search.found.recorded ? "recorded"
                                                  : "gap"},
-               {"in_block", in_block},
+               {"in_block", search.found.has_sole_owner()},
+               {"had_address", search.found.had_address},
                {"users", Json::array()}};
-  for (const auto& [inner, times] : search.found.users)
-    outcome["users"].push_back(
-        {{"address", inner}, {"from", to_text(times.first)}, {"until", to_text(times.second)}});
+  for (const auto& [inner, user] : search.found.users) {
+    outcome["users"].push_back({{"address", inner},
+                                {"from", to_text(user.from)},
+                                {"until", to_text(user.until)},
+                                {"had_block", user.had_block}});
+  }
   if (!search.leases || !search.leases->error.empty()) return outcome;
   outcome["history"] = history_json(*search.leases);
-  // The kernel forgets a refused connection at once, so another phone's use of a shared port may be missing.
-  if (const auto phone = only_phone_in(search.leases->findings); phone && in_block && search.found.recorded)
-    outcome["phone"] = *phone;
+  const std::optional<Mac> phone = only_phone_at(question.time, search.leases->findings);
+  if (phone && search.found.has_sole_owner()) outcome["phone"] = *phone;
   return outcome;
 }
 

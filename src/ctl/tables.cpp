@@ -269,6 +269,12 @@ std::string format_history(const Json& answer, const std::string& whose = "this 
   return text + '\n' + aligned(rows);
 }
 
+std::string note_on(const Json& user, const Json& border) {
+  if (!user.value("had_block", false)) return "PERHAPS: it used that port with no block, as others may have";
+  return border.value("had_address", false) ? "had the block with that port"
+                                            : "PERHAPS: the border may not have had that address then";
+}
+
 std::string format_port(const Json& answer) {
   const std::map<Json, std::string> states{{"recorded", "recorded no use of it"},
                                            {"gap", "has no record of that time"},
@@ -285,10 +291,7 @@ std::string format_port(const Json& answer) {
     if (users.empty()) rows.push_back({name, "-", "-", "-", state});
     for (const Json& user : users) {
       rows.push_back({name, cell(user.at("address")), cell(user.at("from")), cell(user.at("until")),
-                      border.at("state") != "recorded" ? "PERHAPS: it " + state
-                      : border.at("in_block") != true
-                          ? "PERHAPS: a shared port, which others may have used unseen"
-                          : "had the block with that port"});
+                      border.at("state") != "recorded" ? "PERHAPS: it " + state : note_on(user, border)});
     }
     if (border.contains("history")) leases += '\n' + format_history(border.at("history"), name);
   }

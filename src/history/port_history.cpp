@@ -8,7 +8,7 @@ namespace {
 // The kernel tracks a connection that was reset for 10 s, so a longer pause could miss one.
 constexpr Duration kLongestPause = 9s;
 constexpr Duration kTidyEvery = 30min;
-// One may have outlasted its other flows with a shared port.
+// One may have had bad luck in its draws.
 constexpr size_t kManyWithoutBlock = 3;
 
 std::string lines_between(const std::vector<os::PortUse>& old, const std::vector<os::PortUse>& fresh,
@@ -16,14 +16,22 @@ std::string lines_between(const std::vector<os::PortUse>& old, const std::vector
   std::string lines;
   const auto add = [&, text = to_text(time)](char sign, const auto& these, const auto& but) {
     for (const os::PortUse& use : these) {
-      if (!std::ranges::binary_search(but, use))
-        lines += fmt::format("{} {}{}{}\n", text, sign, port_in_line(use.outer, use.first_port),
-                             to_string(use.inner));
+      if (!std::ranges::binary_search(but, use)) lines += fmt::format("{} {}{}\n", text, sign, describe(use));
     }
   };
   add('-', old, fresh);
   add('+', fresh, old);
   return lines;
+}
+
+void report_shortage(size_t phones_without_block) {
+  os::report_fault(
+      "port blocks",
+      phones_without_block < kManyWithoutBlock
+          ? ""
+          : fmt::format("some phones have only shared ports, since all {} blocks are taken or another NAT "
+                        "comes first; an abuse report cannot be traced to them for certain",
+                        os::kPortBlocks));
 }
 
 }  // namespace
@@ -55,7 +63,7 @@ PortFindings PortHistory::search(Ipv4 address, uint16_t port, WallTime time) con
 // A file has no hole, and one setting of the clock. Whatever would spoil that begins another.
 void PortHistory::look() {
   const HistoryFiles::Opening now{wall_now(), os::now(), wall_time_synchronised()};
-  std::vector<os::PortUse> uses = os::read_port_uses(pool_);
+  auto [uses, phones_without_block] = os::read_port_uses(pool_);
   std::optional<HistoryFiles::Opening> file = std::exchange(opening_, std::nullopt);
   const bool goes_on = file && os::now() - looked_ <= kLongestPause &&
                        abs((now.begun - file->begun) - (now.uptime - file->uptime)) < 1s;
@@ -66,25 +74,10 @@ void PortHistory::look() {
   if (std::exchange(uses_, std::move(uses)) != uses_) files_.sync();
   opening_ = file;
   looked_ = now.uptime;
-  report_shortage();
+  report_shortage(phones_without_block);
   if (now.uptime < tidy_at_) return;
   tidy_at_ = now.uptime + kTidyEvery;
   if (may_erase_()) files_.remove_old(retention_, now.begun);
-}
-
-void PortHistory::report_shortage() const {
-  std::map<Ipv4, bool> has_block;
-  for (const os::PortUse& use : uses_) {
-    if (pool_.leasable(use.inner)) has_block[use.inner] |= os::PortUse::in_block(use.first_port);
-  }
-  const size_t without = std::ranges::count_if(has_block, [](const auto& each) { return !each.second; });
-  os::report_fault(
-      "port blocks",
-      without < kManyWithoutBlock
-          ? ""
-          : fmt::format("some phones have only shared ports, since all {} blocks are taken or another NAT "
-                        "comes first; an abuse report cannot be traced to them for certain",
-                        os::kPortBlocks));
 }
 
 }  // namespace tidemesh::shell

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "border/port_blocks.hpp"
 #include "history/port_search.hpp"
 #include "linux/io/worker.hpp"
 
@@ -20,7 +19,6 @@ class PortHistory {
 
  private:
   void look();
-  void report_shortage() const;
 
   const std::chrono::days retention_;
   const Pool pool_;

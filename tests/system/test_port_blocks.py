@@ -3,24 +3,27 @@
 import contextlib
 import datetime
 import json
+import socket
 from typing import Any
 
 import pytest
 
-from rig import Network, Phone, Router, wait_for
+from rig import Network, Node, Phone, Router, holds_for, wait_for
 from rig.border import SERVER, add_border, add_internet, wait_for_state
 from rig.updating import CTL, begin_another_boot
+from test_beside_other_settings import add_lan
 from test_border_firewall import on_both_kernels
 from test_public_ports import bound, public_end
 
 FIRST_SHARED, BLOCK, BLOCKS = 32768, 64, 496
+PUBLIC = "198.51.100.1"
 
 
 class District:
-    def __init__(self, net: Network, phones: int = 2) -> None:
+    def __init__(self, net: Network, phones: int = 2, **settings: Any) -> None:
         self.server = add_internet(net)
-        self.border = add_border(net, self.server, port_blocks=True, history_days=1)
-        self.lamp = net.router("lamp")
+        self.border = add_border(net, self.server, port_blocks=True, history_days=1, **settings)
+        self.lamp = net.router("lamp", **settings)
         self.link = net.link(self.border, self.lamp)
         net.start(self.border, self.lamp)
         self.phones = [net.phone(f"phone{number}", self.lamp) for number in range(phones)]
@@ -48,6 +51,21 @@ class District:
                 ends.enter_context(far)
                 ports.append(port)
         return ports
+
+    def knock(self, node: Node, own_port: int = 0) -> int:
+        """The public port of a connection that is refused, which Linux forgets at once."""
+        log = self.server.socket(kind=socket.SOCK_RAW, protocol=socket.IPPROTO_TCP)
+        with log, node.socket() as near:
+            log.settimeout(30)
+            near.settimeout(30)
+            near.bind(("", own_port))
+            with pytest.raises(ConnectionRefusedError):
+                near.connect((SERVER, 23))
+            return int.from_bytes(log.recv(99)[20:22], "big")
+
+    def add_own_nat(self, condition: str = "") -> None:
+        self.border.nft("table ip own { chain out { type nat hook postrouting priority srcnat; "
+                        f'oifname "wan0" {condition} snat to {PUBLIC}; }}; }}')
 
 
 def now() -> str:
@@ -137,6 +155,126 @@ def test_a_block_that_two_phones_have_used_names_neither(net: Network) -> None:
     assert district.datagram(second) // BLOCK == port // BLOCK
     answer = ask(district.lamp, port, now())
     assert answer["phone"] is None and len(answer["borders"][0]["users"]) == 2
+
+
+def neighbour_of(port: int) -> int:
+    """Another in the same block."""
+    return port ^ 1
+
+
+def test_behind_a_nat_of_the_operators_nobody_is_named(net: Network) -> None:
+    district = District(net)
+    bystander, culprit = district.phones
+    district.add_own_nat()
+    with bystander.socket(kind=socket.SOCK_DGRAM) as near, bound(district.server, SERVER) as far:
+        near.bind(("", 4001))
+        assert public_end(near, far)[1] == district.knock(culprit, 4001) == 4001
+    when = now()
+    for port in [4001, neighbour_of(4001)]:
+        assert ask(district.lamp, port, when)["phone"] is None
+    assert f"{bystander.address}  " in district.lamp.attempt(CTL, "history", f"{PUBLIC}:4001", when).stdout
+
+
+@pytest.mark.parametrize("who", ["the border", "a phone behind another NAT", "a host on a LAN"])
+def test_a_refused_connection_of_anothers_is_not_put_down_to_the_blocks_owner(net: Network, who: str) -> None:
+    district = District(net)
+    owner, other = district.phones
+    knocker: Node = district.border
+    if who == "a phone behind another NAT":
+        knocker = other
+        district.add_own_nat(f"ip saddr {other.address}")
+    elif who == "a host on a LAN":
+        knocker = add_lan(net, district.border)
+        district.border.run("sysctl net.ipv4.conf.lan0.forwarding=1")
+        district.add_own_nat('iifname "lan0"')
+    port = district.datagram(owner)
+    assert district.knock(knocker, neighbour_of(port)) == neighbour_of(port)
+    when = now()
+    assert [ask(district.lamp, each, when)["phone"] for each in [neighbour_of(port), port]] == [None, owner.mac]
+
+
+def test_a_blocks_last_holder_is_not_named_for_the_next_ones_refused_connection(net: Network) -> None:
+    district = District(net)
+    last, following = district.phones
+    port = district.datagram(last)
+    district.border.nft(f"""delete element inet tidemesh_ports owners {{ {last.address} }}
+        add element inet tidemesh_ports owners {{ {following.address} : 0:{(port - 1024) // BLOCK + 1:x} }}""")
+    knocked = district.knock(following)
+    assert knocked // BLOCK == port // BLOCK
+    assert ask(district.lamp, knocked, now())["phone"] in [None, following.mac]
+
+
+def test_a_border_names_nobody_for_an_address_that_has_floated_away(net: Network) -> None:
+    district = District(net, 1)
+    (phone,) = district.phones
+    port, before = district.datagram(phone), now()
+    assert ask(district.lamp, port, before)["phone"] == phone.mac
+    district.border.run("ip -4 address flush dev wan0")
+    assert ask(district.lamp, port, now())["phone"] is None
+    assert ask(district.lamp, port, before)["phone"] == phone.mac
+
+
+def test_a_gap_in_the_record_of_leases_names_nobody(net: Network) -> None:
+    district = District(net, 1)
+    border, (phone,) = district.border, district.phones
+    assert border.ctl("history", phone.address)["leases"]
+    (file,) = border.folder.glob("state/history/*")
+    written = file.read_bytes()
+    port, when = district.datagram(phone), now()
+    assert ask(district.lamp, port, when)["phone"] == phone.mac
+    border.kill()
+    file.write_bytes(written)  # as if the kill had come before its next write
+    border.start()
+    net.settle(border, district.lamp)
+    answer = ask(district.lamp, port, when)
+    assert answer["phone"] is None and answer["borders"][0]["users"][0]["address"] == phone.address
+
+
+def test_a_lampposts_own_packets_take_shared_ports(net: Network) -> None:
+    district = District(net, 0)
+    wait_for("its way out", lambda: district.lamp.pings(SERVER))
+    assert district.knock(district.lamp, 4001) >= FIRST_SHARED
+
+
+def test_blocks_outlast_a_blink_of_the_uplink(net: Network) -> None:
+    district = District(net, 3)
+    blocks = [district.datagram(phone) // BLOCK for phone in district.phones]
+    district.border.run("ip -4 address flush dev wan0")
+    wait_for("the border to notice", lambda: PUBLIC not in district.border.run("nft list ruleset"))
+    district.border.run("ip -batch -", stdin=f"address add {PUBLIC} peer {SERVER} dev wan0\n"
+                        f"route add default via {SERVER}\n")
+    wait_for("blocks", lambda: PUBLIC in district.border.attempt("nft list table inet tidemesh_ports").stdout)
+    for phone in district.phones:
+        phone.wait_to_ping(SERVER)
+    assert [district.datagram(phone) // BLOCK for phone in district.phones] == blocks
+
+
+def test_a_phone_that_calls_many_hosts_takes_no_ports_from_another(net: Network) -> None:
+    district = District(net, link_kbps=1_000_000)
+    sharer, visitor = district.phones
+    with bound(sharer) as end:
+        for number in range(68_000):
+            end.sendto(b"", (socket.inet_ntoa((11 << 24 | number).to_bytes(4, "big")), 6881))
+            if number % 200 == 0:
+                district.datagram(sharer)  # so that no queue overflows
+    ports = district.connections(visitor, 2 * BLOCK)
+    assert ports[0] < FIRST_SHARED <= ports[-1]
+
+
+def test_a_busy_host_moves_no_call_out_of_its_block(net: Network) -> None:
+    district = District(net, 1)
+    (phone,) = district.phones
+    ports = district.connections(phone, BLOCK)
+    assert ports[-1] >= FIRST_SHARED and district.datagram(phone) // BLOCK == ports[0] // BLOCK
+
+
+def test_phones_that_have_blocks_and_use_only_shared_ports_are_no_fault(net: Network) -> None:
+    district = District(net, 3)
+    for phone in district.phones:
+        while district.knock(phone) < FIRST_SHARED:
+            pass
+        wait_for("a shared port", lambda: district.connections(phone, 1)[0] >= FIRST_SHARED)
+    holds_for("no fault", lambda: not district.border.ctl("status")["faults"], 5)
 
 
 def test_a_border_that_runs_out_of_blocks_says_so_and_serves_on(net: Network) -> None:
