@@ -27,4 +27,5 @@ It now runs the daemon's own `Holders`, so the explorer covers this too. Two exp
 
 **Cost.** One more walk of a border's connections for each batch of leases that follow their locations. It was not timed.
 
-**Tests.** `BorderTables` and `Succession`, and the two tests of a phone from beyond a split in `test_next_holder.py`.
+**Tests.** `BorderTables`, `Succession`, and the squatter's test in `test_next_holder.py`. The other test there of a phone from beyond a split held before too,
+and guards the sweep that spares named flows.

@@ -37,6 +37,9 @@ Tracking::Tracking(EventLoop& loop, Kernel& kernel, const std::string& path)
       holders_(kernel.programs, bindings_, pool_, *this),
       worker_(loop) {
   if (saved_.pool != pool_.at(0)) check(ftruncate(file_.get(), 0), "cannot write " + path);
+  // A note that found no room later would give its phone's answers to the address's next holder.
+  if (posix_fallocate(file_.get(), 0, sizeof(Header) + pool_.size() * sizeof(Holder)) == ENOSPC)
+    fail(ENOSPC, "cannot make room for " + path);
   saved_.pool = pool_.at(0);
   write_at(file_, 0, saved_);
   recall_holders();

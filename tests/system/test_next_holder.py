@@ -223,3 +223,25 @@ def test_a_phone_from_beyond_a_split_has_its_own_connections_and_none_of_the_las
         wait_for("the border to have the lease", lambda: bool(border.ctl("leases")))
         holds_for("nothing else arrives", lambda: not frames.received(b"for the first"), 3)
         assert_carries(seconds, b"news")
+
+
+@pytest.mark.long
+def test_a_next_holder_gets_nothing_of_the_last_ones_though_the_borders_run_is_full(net: Network) -> None:
+    server, border, lamp = district(net, lease_s=16)
+    net.start(border, lamp)
+    border.run("mount --options-mode ignore -o remount,size=8m /run")
+    assert "No space" in border.attempt("dd if=/dev/zero of=/run/a-log bs=4k count=4096").stderr
+    first = net.phone("first", lamp)
+    # Far from the file's first page, which has its header.
+    assert first.lease(renew=True, wish="100.66.0.9") == "100.66.0.9"
+    first.wait_to_ping(SERVER)
+    near, far = connect(server, SERVER, first)
+    with near, far:
+        let_lease_end(first, border, lamp, 0.1)
+        second = net.phone("second", lamp)
+        second.claim(first.address, lamp)
+        assert second.lease(renew=True, wish=first.address) == first.address
+        second.wait_to_ping(SERVER)
+        frames = Capture(second)
+        far.send(b"for the first")
+        holds_for("nothing arrives", lambda: not frames.received(b"for the first"), 5)

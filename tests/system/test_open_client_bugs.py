@@ -1,4 +1,4 @@
-"""Phones that are failed beside a border's other networks, its provider, a stock neighbour or a full /run."""
+"""Phones that are failed beside a border's other networks, its provider or a stock neighbour."""
 
 import contextlib
 import fcntl
@@ -11,7 +11,7 @@ from typing import Iterator
 
 import pytest
 
-from rig import GATEWAY, KEY, POOL, Capture, Network, Node, Phone, Router, holds_for, wait_for
+from rig import GATEWAY, KEY, POOL, Network, Node, Phone, Router, holds_for, wait_for
 from rig.border import SERVER, add_border, add_internet, wait_for_state
 from rig.open_bug import open_bug, the_bug
 from rig.providers import connect
@@ -53,31 +53,6 @@ def is_answered(near: socket.socket, far: socket.socket) -> bool:
         with contextlib.suppress(OSError):
             far.sendto(*far.recvfrom(9))
     return heard(near, 0.2) and bool(near.recv(9))
-
-
-@open_bug("a holder that cannot be written to control.tracked is taken for none, so nothing is forgotten")
-@pytest.mark.long
-def test_a_next_holder_gets_nothing_of_the_last_ones_though_the_borders_run_is_full(net: Network) -> None:
-    server, border, lamp = street(net, lease_s=16)
-    net.start(border, lamp)
-    border.run("mount --options-mode ignore -o remount,size=8m /run")
-    assert "No space" in border.attempt("dd if=/dev/zero of=/run/a-log bs=4k count=4096").stderr
-    first = net.phone("first", lamp)
-    # The file's first page has been written, and covers the pool's first addresses.
-    assert first.lease(renew=True, wish="100.66.0.9") == "100.66.0.9"
-    first.wait_to_ping(SERVER)
-    near, far = connect(server, SERVER, first)
-    with near, far:
-        first.leave()
-        wait_for("the lease to end", lambda: not any(router.ctl("leases") for router in [border, lamp]), 120)
-        second = net.phone("second", lamp)
-        second.claim(first.address, lamp)
-        assert second.lease(renew=True, wish=first.address) == first.address
-        second.wait_to_ping(SERVER)
-        frames = Capture(second)
-        far.send(b"for the first")
-        with the_bug():
-            holds_for("nothing arrives", lambda: not frames.received(b"for the first"), 5)
 
 
 @open_bug("with one border, phones' packets follow the default route, whoever announced it")
