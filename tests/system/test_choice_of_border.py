@@ -46,6 +46,7 @@ def power_fails(net: Network, district: District) -> None:
 
 
 @pytest.mark.parametrize("fault", [provider_falls_silent, cable_is_pulled, power_fails])
+@pytest.mark.alone
 def test_new_connections_take_another_border_within_two_seconds(
         net: Network, fault: Callable[[Network, District], None]) -> None:
     district = two_borders(net)

@@ -90,6 +90,7 @@ def test_connections_outlive_a_reboot_of_their_router(district: Providers) -> No
 
 
 @pytest.mark.long
+@pytest.mark.alone
 def test_in_a_cut_of_ten_seconds_a_download_waits_and_a_call_moves_and_goes_back(district: Providers) -> None:
     phone, lost = district.start(), district.borders[0]
     with district.connections(phone) as before, contextlib.ExitStack() as stack:
@@ -108,6 +109,7 @@ def test_in_a_cut_of_ten_seconds_a_download_waits_and_a_call_moves_and_goes_back
             made.wait_for_progress("the merge")
 
 
+@pytest.mark.alone
 def test_new_connections_leave_a_dead_provider_within_two_seconds_and_its_return_resets_none(
         district: Providers) -> None:
     phone, lost = district.start(), district.borders[0]

@@ -2,11 +2,14 @@
 
 import time
 
+import pytest
+
 from rig import Network, wait_for
 from rig.station import ACK, DISCOVER, REQUEST, Station
 from rig.tracing import traced
 
 
+@pytest.mark.alone
 def test_a_phone_that_reconnects_at_a_slow_disk_is_answered_in_five_seconds(net: Network) -> None:
     slow, first = routers = net.line(2)
     net.start(*routers)
