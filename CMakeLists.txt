@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(tidemesh VERSION 0.6.0 LANGUAGES CXX)
+project(tidemesh VERSION 0.7.0 LANGUAGES CXX)
 
 option(TIDEMESH_DAEMON "Build tidemeshd and tidemeshctl" ON)
 option(TIDEMESH_LAB "Build tidemesh-lab" ON)

@@ -270,6 +270,7 @@ def build(stage: Stage) -> None:
 def last_release(stage: Stage) -> None:
     with BUILDS:
         stage.step(*AFTER_TESTS, "tests/last-release", BUILD / "last-release")
+        stage.step(*AFTER_TESTS, "tests/last-release", BUILD / "release-0.6.0", "0.6.0")
 
 
 Work = Callable[[Stage], None]

@@ -24,7 +24,7 @@ inline constexpr size_t kMaxIndex = 32;
 
 // Of tidemesh's own TLVs and of the messages in them. New fields and messages need no new version, since a
 // router skips those that it does not know.
-inline constexpr uint8_t kWireVersion = 6;
+inline constexpr uint8_t kWireVersion = 7;
 
 using Centiseconds = std::chrono::duration<uint16_t, std::centi>;
 inline constexpr Centiseconds kNoRefresh{0xffff};

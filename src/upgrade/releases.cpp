@@ -12,7 +12,7 @@ namespace {
 
 constexpr const char* kOwnVersion = "tidemeshd " TIDEMESH_VERSION;
 // The first release with this wire version.
-constexpr const char* kOldestNeighbour = "tidemeshd 0.6.0";
+constexpr const char* kOldestNeighbour = "tidemeshd 0.7.0";
 constexpr const char* kOldestToSwitchFrom = "tidemeshd 0.5.1";
 constexpr const char* kAsker = "TIDEMESH_ASKER";
 

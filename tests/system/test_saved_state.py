@@ -13,7 +13,8 @@ from rig import BUILD, Network, Router, wait_for
 from rig.switching import tidemeshd
 from saved_state import FOLDER, admissions, bans, history, leases, own_row, routers
 
-RELEASED = ["0.4.0-unsigned", "0.5.0-unsigned", "0.5.0-enrolled", "0.5.1-unsigned", "0.5.1-enrolled"]
+RELEASED = ["0.4.0-unsigned", "0.5.0-unsigned", "0.5.0-enrolled", "0.5.1-unsigned", "0.5.1-enrolled",
+            "0.6.0-unsigned", "0.6.0-enrolled"]
 OWN_ID = "334455"
 OPENING_S = 20  # that its own release may have counted down before it was asked
 

@@ -1,4 +1,4 @@
-"""From 0.5.1 to this release by one switch, as docs/upgrades.md describes it, with 0.5.1's own programs."""
+"""From 0.5.1 or 0.6.0 to this release by one switch, as docs/upgrades.md describes it, with their programs."""
 
 import contextlib
 import os
@@ -22,18 +22,24 @@ from rig.waiting import repeating
 from saved_state import history, listed
 from test_babel_interop import routes_via_neighbour, start_babeld
 
-OLD, NEW = BUILD / "last-release", BUILD
+EARLIER = {"0.5.1": BUILD / "last-release", "0.6.0": BUILD / "release-0.6.0"}
+NEW = BUILD
 PEST, FORGIVEN, LATER_PEST = (f"02:00:00:00:99:0{number}" for number in range(1, 4))
 LINK_KBPS, LONGEST_SILENCE_S = 10_000, 5
 PORTAL = 'portal_page = "http://10.99.0.1/"\n'
 
-pytestmark = pytest.mark.skipif(not (OLD / "tidemeshd").exists(), reason="tests/last-release has not built it")
+
+@pytest.fixture(params=EARLIER.values(), ids=list(EARLIER))
+def old(request: pytest.FixtureRequest) -> Path:
+    if not (request.param / "tidemeshd").exists():
+        pytest.skip("tests/last-release has not built it")
+    return Path(request.param)
 
 
 def install(release: Path, router: Router) -> None:
     router.program = [router.folder / "tidemeshd"]
     # The upgrade's step for a district with no operator's key.
-    unsigned = release == NEW and not router.settings.get("operator_key")
+    unsigned = release != EARLIER["0.5.1"] and not router.settings.get("operator_key")
     router.settings["unsigned_orders"] = unsigned or None
     shutil.copy(release / "tidemeshd", router.folder / "fresh")
     os.rename(router.folder / "fresh", router.folder / "tidemeshd")
@@ -60,8 +66,8 @@ def give(giver: Router, desk: Desk, label: str, release: Path, tool: Path, setti
     subprocess.run(["strip", "-o", desk.program, release / "tidemeshd"], check=True)
     giver.run(tool / "tidemeshctl", "bundle", f"{label}.bundle", desk.program, "--trial", 5, "--settings",
               giver.write("changes.toml", settings), "--operator-key", desk.folder / "secret")
-    giver.run(OLD / "tidemeshctl" if versions(giver) == {version_of(OLD)} else NEW / "tidemeshctl",
-              "update", f"{label}.bundle")
+    (version,) = versions(giver)
+    giver.run(EARLIER.get(version, NEW) / "tidemeshctl", "update", f"{label}.bundle")
 
 
 @contextlib.contextmanager
@@ -89,22 +95,22 @@ def passes(sender: socket.socket, receiver: socket.socket) -> bool:
 
 
 class District:
-    """Three borders with NAT and three lampposts on 0.5.1, enrolled, with a phone at each lamppost."""
+    """Three borders with NAT and three lampposts on an old release, enrolled, with a phone at each lamppost."""
 
-    def __init__(self, net: Network, desk: Desk, link_kbps: int = LINK_KBPS) -> None:
+    def __init__(self, net: Network, desk: Desk, old: Path, link_kbps: int = LINK_KBPS) -> None:
         self.net, self.desk = net, desk
         self.providers = Providers(net, operator_key=desk.key, link_kbps=link_kbps)
         self.routers, self.lamps = self.providers.routers, self.providers.lamps
         self.keeper = self.providers.borders[0]
         self.keeper.settings["history_days"] = 7
         for router in self.routers:
-            install(OLD, router)
+            install(old, router)
         self.phones = [self.providers.start(), *(net.phone(f"at-{lamp.name}", lamp) for lamp in self.lamps[1:])]
         self.leases = {phone.address or phone.lease(renew=True): phone.mac for phone in self.phones}
         wait_for("the keys", lambda: all(row["public_key"] for row in self.keeper.ctl("routers")))
         for words in [["enrol"], ["ban", PEST, "spam"], ["ban", FORGIVEN], ["unban", FORGIVEN],
                       *(["admit", phone.mac] for phone in self.phones)]:
-            self.order(OLD, *words)
+            self.order(old, *words)
         self.bans = {PEST: "spam"}
         self.silences: list[float] = []
         self.ids = {row["name"]: row["id"] for row in self.keeper.ctl("routers")}
@@ -186,10 +192,11 @@ class District:
 
 
 @pytest.mark.long
-def test_a_switch_loses_no_lease_order_history_or_connection(net: Network, desk: Desk) -> None:
-    district = District(net, desk, FAST)
+@pytest.mark.alone
+def test_a_switch_loses_no_lease_order_history_or_connection(net: Network, desk: Desk, old: Path) -> None:
+    district = District(net, desk, old, FAST)
     with supervised(district.routers):
-        give(district.keeper, desk, "portal", OLD, OLD, f"{PORTAL}link_kbps = {LINK_KBPS}")
+        give(district.keeper, desk, "portal", old, old, f"{PORTAL}link_kbps = {LINK_KBPS}")
         wait_for_steps(district.keeper, "portal", installed=6)
     district.stage(NEW, "next")
     with district.traffic():
@@ -211,14 +218,14 @@ def test_a_switch_loses_no_lease_order_history_or_connection(net: Network, desk:
 
 @pytest.mark.long
 @pytest.mark.parametrize("failure", ["no-start", "crashes"])
-def test_a_failed_trial_goes_back_and_loses_nothing(net: Network, desk: Desk, failure: str) -> None:
-    district = District(net, desk)
+def test_a_failed_trial_goes_back_and_loses_nothing(net: Network, desk: Desk, old: Path, failure: str) -> None:
+    district = District(net, desk, old)
     district.stage(NEW, "next", metrics_listen="127.0.0.1:9100")
     with district.traffic(), contextlib.ExitStack() as squatters:
         for router in district.routers * (failure == "no-start"):
             with router.inside():
                 squatters.enter_context(socket.create_server(("127.0.0.1", 9100)))
-        district.switch(OLD, "next")
+        district.switch(old, "next")
         if failure == "crashes":
             district.check(NEW)
             district.use()
@@ -226,40 +233,41 @@ def test_a_failed_trial_goes_back_and_loses_nothing(net: Network, desk: Desk, fa
                 router.daemon.wait_for_output("started as")
                 crash(router)
         restart_after_switch(*district.routers)
-        district.check(OLD)
+        district.check(old)
     assert {running(router)[1] for router in district.routers} == {HELD}
 
 
 @pytest.mark.long
-def test_a_second_switch_goes_back_with_what_this_release_saved(net: Network, desk: Desk) -> None:
-    district = District(net, desk)
+@pytest.mark.alone
+def test_a_second_switch_goes_back_with_what_this_release_saved(net: Network, desk: Desk, old: Path) -> None:
+    district = District(net, desk, old)
     district.stage(NEW, "next")
     district.switch(NEW, "next")
     district.check(NEW)
     district.use()
     for router in district.routers:
         wait_for("the end of its trial", lambda: not router.ctl("status")["switch_on_trial"], 90)
-    district.stage(OLD, "back")
+    district.stage(old, "back")
     with district.traffic():
         district.switch(NEW, "back")
-        district.check(OLD)
+        district.check(old)
     assert max(district.silences) < LONGEST_SILENCE_S
 
 
 @pytest.mark.parametrize("signed", [True, False])
-def test_routers_that_were_off_follow_the_switch(net: Network, desk: Desk, signed: bool) -> None:
+def test_routers_that_were_off_follow_the_switch(net: Network, desk: Desk, old: Path, signed: bool) -> None:
     routers = net.line(5, operator_key=desk.key if signed else None)
     *district, near, far = routers
     signature = ["--operator-key", str(desk.folder / "secret")] * signed
     for router in routers:
-        install(OLD, router)
+        install(old, router)
     net.start(*routers)
     first, islander = net.phone("first", district[0]), net.phone("islander", far)
     for phone in [first, islander]:
         phone.lease()
     if signed:
         wait_for("the keys", lambda: all(row["public_key"] for row in near.ctl("routers")))
-        near.run(OLD / "tidemeshctl", "enrol", *signature)
+        near.run(old / "tidemeshctl", "enrol", *signature)
     stage(NEW, "next", *routers)
     wait_for("all to be ready", lambda: all(row["staged"] for row in district[0].ctl("routers")))
     for router in [near, far]:
@@ -277,9 +285,9 @@ def test_routers_that_were_off_follow_the_switch(net: Network, desk: Desk, signe
     islander.wait_to_ping(first.address)
 
 
-def test_the_two_releases_stay_apart_and_both_work_with_babeld(net: Network) -> None:
-    routers = old, new = net.line(2, routes="plain")
-    install(OLD, old)
+def test_the_two_releases_stay_apart_and_both_work_with_babeld(net: Network, old: Path) -> None:
+    routers = earlier, later = net.line(2, routes="plain")
+    install(old, earlier)
     for number, router in enumerate(routers):
         stock = net.node(f"stock{number}")
         net.link(router, stock)
@@ -298,16 +306,17 @@ def test_the_two_releases_stay_apart_and_both_work_with_babeld(net: Network) -> 
         return (router.number("routers") == len(router.ctl("leases")) == 1
                 and stranger not in routes_via_neighbour(router))
 
-    holds_for("each is alone", lambda: is_alone(old, "192.0.2.1/32") and is_alone(new, "192.0.2.0/32"), 3)
+    holds_for("each is alone", lambda: is_alone(earlier, "192.0.2.1/32") and is_alone(later, "192.0.2.0/32"), 3)
     for router in routers:
         counters = router.ctl("status")["counters"]
         assert not [name for name in counters if re.search("malformed|unknown", name) and counters[name]]
 
 
-@pytest.mark.parametrize("installed, bundled, tool", [(OLD, NEW, OLD), (OLD, NEW, NEW), (NEW, OLD, NEW)],
-                         ids=["onward-by-old-tool", "onward", "back"])
-def test_a_bundle_of_the_other_release_is_refused_with_the_reason(net: Network, desk: Desk, installed: Path,
-                                                                  bundled: Path, tool: Path) -> None:
+@pytest.mark.parametrize("way", ["onward-by-old-tool", "onward", "back"])
+def test_a_bundle_of_the_other_release_is_refused_with_the_reason(net: Network, desk: Desk, old: Path,
+                                                                  way: str) -> None:
+    installed, bundled = (NEW, old) if way == "back" else (old, NEW)
+    tool = old if way == "onward-by-old-tool" else NEW
     lead, _ = routers = net.line(2, operator_key=desk.key, link_kbps=FAST)
     for router in routers:
         install(installed, router)
