@@ -28,7 +28,9 @@ In those that were traced, seven of the ten, a reconnection was told its time le
 
 **Tests.** `renewals-beside-the-only-disk-that-works`, `pair-loses-the-only-disk-that-works` and `renewals-are-whole-beside-two-disks-that-work`.
 
-## What is left
+## What was left
+
+[A later rule](../one-disk.md) mends the first two.
 
 A router from beyond a split has a clock that ran on, and dates the earlier claim as over. A phone that names the address then gets it (`stand-ins-disk-is-lost-after-a-long-split`).
 The same holds for the 30 s that a reconnection is told after a restart (`stopgap-is-lost-with-its-routers-disk`). A witness could say at once that it has the claim already, but that is a new message.

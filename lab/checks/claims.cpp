@@ -6,7 +6,8 @@ namespace tidemesh::lab {
 namespace {
 
 Duration length_of(const Inquiry& inquiry, const Sight& ack) {
-  const bool told_less = inquiry.ledger.firm(ack) && inquiry.ledger.stood_in_for(ack);
+  const bool told_less =
+      inquiry.ledger.cut_short(ack) || (inquiry.ledger.firm(ack) && inquiry.ledger.lacked_a_disk(ack));
   return told_less ? inquiry.scenario.lease : Seconds(ack.lease_s);
 }
 

@@ -131,14 +131,20 @@ Duration Inquiry::answer_due(const Sight& request, Duration limit) const {
   const auto stands_in = [&](const Truth::Edge& edge) {
     return saves(edge) && timeline.usable_throughout(edge.link, request.t, due);
   };
+  const auto answers = [&](const Truth::Edge& edge) {
+    return timeline.usable_throughout(edge.link, request.t, due);
+  };
   const auto renews = [&](Duration t) {
     const Hold* hold = ledger.hold_at(request.phone, t);
     return hold != nullptr && hold->address == request.address && knows(*this, request.router, *hold, t) &&
            (!may_lose(*this, *hold, request.router, t) ||
             winner(request.router, hold->address, t) == hold->phone);
   };
-  const bool can_save = own_disk ? std::ranges::none_of(edges, usable) || std::ranges::any_of(edges, saves)
-                                 : std::ranges::any_of(edges, stands_in) && renews(request.t) && renews(due);
+  // A new lease needs its router's disk and a neighbour's, and a renewal only one of them.
+  const bool can_save =
+      (own_disk && (std::ranges::none_of(edges, usable) || std::ranges::any_of(edges, saves))) ||
+      ((own_disk ? std::ranges::any_of(edges, answers) : std::ranges::any_of(edges, stands_in)) &&
+       renews(request.t) && renews(due));
   return can_save ? due : kForever;
 }
 

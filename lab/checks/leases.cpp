@@ -61,8 +61,7 @@ bool in_one_fragment(const Inquiry& inquiry, const Sight& first, const Sight& se
 // it is known once all the routers that can have saved it are back.
 bool outlives_faults(const Inquiry& inquiry, const Sight& first, const Sight& second) {
   const Timeline& timeline = inquiry.timeline;
-  const bool stopgap = first.asking == Asking::reboot && inquiry.ledger.cut_short(first);
-  if (stopgap || !has_neighbour(inquiry, first)) return false;
+  if (!has_neighbour(inquiry, first)) return false;
   const Duration since = second.asked - timeline.known_limit(second.asked);
   size_t lost_disks = 0;
   for (RouterIndex router = 0; router < inquiry.scenario.routers.size(); ++router) {

@@ -5,7 +5,6 @@
 namespace tidemesh::lab {
 namespace {
 
-constexpr Duration kStopgap = 30s;
 constexpr Duration kRounded = 2s;  // by the routers that pass a lease on
 
 // The item whose time includes `t`, or null.
@@ -50,19 +49,40 @@ Ledger::Ledger(const Scenario& scenario, const Record& record)
   }
 }
 
-bool Ledger::stood_in_for(const Sight& ack) const {
-  if (ack.t - ack.asked < 1s) return false;
-  bool faulty = false;
+bool Ledger::faulty(RouterIndex router, Duration from, Duration to) const {
+  bool found = false;
   for (const Step& step : scenario_.steps) {
-    if (step.verb == Verb::disk && step.t <= ack.t && std::ranges::count(step.routers, ack.router) > 0)
-      faulty = step.disk != Disk::ok || (faulty && step.t > ack.asked);
+    if (step.verb == Verb::disk && step.t <= to && std::ranges::count(step.routers, router) > 0)
+      found = step.disk != Disk::ok || (found && step.t > from);
   }
-  return faulty;
+  return found;
 }
 
-// A reconnection that waits for a disk is told only time that is saved: what a firm ACK had left, or a
-// stopgap if a start or a failed disk has put that in doubt. No tentative grant is so short. A firm claim
-// that only a stand-in has saved is told for as long as a tentative one, so the router's word must show it.
+bool Ledger::lacked_a_disk(const Sight& ack) const {
+  if (ack.t - ack.asked < 1s) return false;
+  if (faulty(ack.router, ack.asked, ack.t)) return true;
+  bool failed = false;
+  for (LinkIndex link = 0; link < scenario_.links.size(); ++link) {
+    const LinkSpec& spec = scenario_.links[link];
+    if (std::ranges::count(spec.ends, ack.router) == 0) continue;
+    const RouterIndex neighbour = spec.ends[spec.ends[0] == ack.router];
+    const auto disturbs = [&](const Step& step) {
+      return step.t <= ack.t && step.verb != Verb::disk &&
+             (std::ranges::count(step.routers, neighbour) > 0 ||
+              std::ranges::count(step.links, link, &LinkChange::link) > 0);
+    };
+    if (faulty(neighbour, ack.asked, ack.t)) {
+      failed = true;
+    } else if (spec.up && std::ranges::none_of(scenario_.steps, disturbs)) {
+      return false;
+    }
+  }
+  return failed;
+}
+
+// A firm claim that only one disk has is told for as long as a tentative one, so the router's word must show
+// it. A reconnection that waits for a disk is told what a firm ACK had left, or at most that length if a
+// start or a failed disk has put that in doubt.
 void Ledger::find_still_firm(const Hold& hold, const Record& record) {
   for (size_t i = 0; i < hold.acks.size(); ++i) {
     const Sight& ack = *hold.acks[i];
@@ -74,10 +94,10 @@ void Ledger::find_still_firm(const Hold& hold, const Record& record) {
       });
     };
     const bool was_firm = i > 0 && firm(*hold.acks[i - 1]);
-    if (Seconds(ack.lease_s) == tentative_ && stood_in_for(ack) &&
+    if (Seconds(ack.lease_s) == tentative_ && lacked_a_disk(ack) &&
         (wrote(true) || (was_firm && !wrote(false))))
       still_firm_.insert(&ack);
-    if (ack.asking != Asking::reboot || ack.t - ack.asked < 1s || Seconds(ack.lease_s) >= tentative_ / 2 ||
+    if (ack.asking != Asking::reboot || ack.t - ack.asked < 1s || Seconds(ack.lease_s) > tentative_ ||
         !was_firm)
       continue;
     const std::span earlier(hold.acks.data(), i);
@@ -90,13 +110,14 @@ void Ledger::find_still_firm(const Hold& hold, const Record& record) {
                                         [&](const Sight* old) { return firm(*old) && !cut_short(*old); });
     const auto casts_doubt = [&](const Step& step) {
       // A router whose disk has failed cannot tell whether a renewal is on a second.
-      if (step.verb == Verb::disk) return step.t < ack.t && step.disk != Disk::ok;
+      const auto fails = [&](RouterIndex router) { return faulty(router, whole.asked, ack.t); };
+      if (step.verb == Verb::disk) return std::ranges::any_of(step.routers, fails);
       return step.verb == Verb::start && step.t < ack.t &&
              (whole.t < step.t || std::ranges::count(step.routers, ack.router) > 0);
     };
-    const bool stopgap =
-        Seconds(ack.lease_s) <= kStopgap && std::ranges::any_of(scenario_.steps, casts_doubt);
-    if ((stopgap || std::ranges::any_of(earlier, had_left)) && !wrote(false)) still_firm_.insert(&ack);
+    if ((std::ranges::any_of(scenario_.steps, casts_doubt) || std::ranges::any_of(earlier, had_left)) &&
+        !wrote(false))
+      still_firm_.insert(&ack);
   }
 }
 

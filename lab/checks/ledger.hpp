@@ -83,9 +83,9 @@ class Ledger {
   bool firm(const Sight& ack) const { return Seconds(ack.lease_s) > tentative_ || cut_short(ack); }
   // It is of a firm lease, though no longer than a tentative one.
   bool cut_short(const Sight& ack) const { return still_firm_.contains(&ack); }
-  // Its router's own disk was faulty, and the ACK came late. So the claim may be longer than the phone was
-  // told.
-  bool stood_in_for(const Sight& ack) const;
+  // Its router's own disk was faulty, or those of all the neighbours that it can be sure of, and the ACK came
+  // late. So the claim may be longer than the phone was told.
+  bool lacked_a_disk(const Sight& ack) const;
 
  private:
   struct Phone {
@@ -98,6 +98,8 @@ class Ledger {
     Duration cloned = kLost;
   };
 
+  // Its disk was, at some moment of that time.
+  bool faulty(RouterIndex router, Duration from, Duration to) const;
   void find_still_firm(const Hold& hold, const Record& record);
   void take_step(const Step& step);
   void take_place(Phone& phone, const Sight& sight) const;

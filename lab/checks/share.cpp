@@ -132,6 +132,7 @@ Duration long_rest(const Inquiry& inquiry, RouterIndex router, Duration from, Du
   if (inquiry.scenario.lease >= kLeftAlone || !timeline.faults(since, to).empty() ||
       timeline.slack(from) > 0s)
     return kLeftAlone;
+  if (!timeline.starts(since - inquiry.scenario.lease / 2, to).empty()) return kLeftAlone;
   const std::vector<bool> heard = timeline.heard_of(router, to);
   for (RouterIndex other = 0; other < heard.size(); ++other) {
     if (heard[other] && !timeline.together(router, other, since, to)) return kLeftAlone;

@@ -56,6 +56,7 @@ enum class Topic : uint8_t {
   ruling,
   ask_quiet,
   quiet,
+  lapsed,
   peers = 64,
   namesake = 72,
   radios = 80,

@@ -91,8 +91,7 @@ class Leasing final : ownership::Environment {
   bool merging() const override { return !merged_within(0s); }
   bool merged_within(Duration time) const override;
   Time witnessed_until(const Claim& claim) const override {
-    return unwitnessed_.witnessed_until(claim, copy_.keeps(claim.address),
-                                        now() + ownership::Granter::kStopgap);
+    return unwitnessed_.witnessed_until(claim, copy_.keeps(claim.address), now());
   }
   uint32_t random(uint32_t bound) override { return context_.random.below(bound); }
 

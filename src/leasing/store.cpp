@@ -185,6 +185,9 @@ void Store::load(Bytes file) {
     } else if (record.state == Claim::State::lent) {
       erase_loan(record);
     } else if (until != 0s) {
+      // A failed write may have moved the file's clock, and left out the renewals.
+      const Duration rest = context_.settings.tentative_lease() + table::kRest - ownership::kLongestTransit;
+      if (contents.damaged_bytes > 0) record.until = std::max(record.until, context_.now + rest);
       keep_lapse(record);
     }
   }

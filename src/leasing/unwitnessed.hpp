@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <span>
 
 #include "table/claim.hpp"
@@ -9,24 +8,24 @@
 namespace tidemesh::leasing {
 
 // A claim enters the table before its witness has saved it. This knows how much of its time is on two disks,
-// so that no phone is told more.
+// so that a phone is told little more.
 class Unwitnessed {
  public:
   // No disk says which of its claims were witnessed.
   void on_disk_read(std::span<const table::Claim> disk);
-  // This router's disk may be the only one that has the record. `before` is how long the phone's lease lasts
-  // without it, if this router is the one that will hear of a witness.
-  void add(const table::Claim& record, std::optional<Time> before, Time now);
+  // This router's disk may be the only one that has the record. `before` is how long the phone's lease is
+  // known to last without it.
+  void add(const table::Claim& record, Time before, Time now);
   void on_witnessed(const table::Claim& record);
-  // When the claim lapses by two disks. Another router's is on two once it is `copied` to this one's. Where
-  // that is unknown, it counts until `stopgap` at most.
-  Time witnessed_until(const table::Claim& claim, bool copied, Time stopgap) const;
+  // When the claim lapses by two disks, or `now` if that is unknown. Another router's is on two once it is
+  // `copied` to this one's.
+  Time witnessed_until(const table::Claim& claim, bool copied, Time now) const;
 
  private:
   struct Entry {
     table::Stamp renewed = 0;  // of the last record that was added
     Time lapses;               // of that record
-    std::optional<Time> witnessed_until;
+    Time witnessed_until;
   };
 
   std::map<std::pair<Ipv4, Mac>, Entry> entries_;  // one at most for each claim of the table

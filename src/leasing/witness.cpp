@@ -12,7 +12,7 @@ constexpr size_t kCandidates = 8;
 constexpr Duration kLinkWait = 900ms;
 // A phone that reconnects gives its lease up after 5 s.
 constexpr Duration kSlowDisk = 1s;
-// From the start of a save. A renewal that is on a stand-in's disk waits no longer for a second.
+// From the start of a save. A renewal that one disk and two routers have waits no longer for a second disk.
 constexpr Duration kSecondDisk = 2 * kSlowDisk;
 constexpr Duration kLongestWait = 4s;
 
@@ -53,6 +53,7 @@ void Witness::save_anywhere(const Claim& record, Done done) {
   const uint32_t number = open(record, std::move(done));
   Search& search = searches_.at(number);
   search.first = Search::First::saving;
+  search.renews = true;
   context_.after(search.retry, kSlowDisk, [=, this] { ask(number); });
   store_.save(record, [=, this](bool saved) {
     const auto found = searches_.find(number);
@@ -112,16 +113,16 @@ std::vector<Anchor> Witness::candidates(size_t tries) const {
 void Witness::ask(uint32_t number) {
   Search& search = searches_.at(number);
   const Duration waited = context_.now - search.began;
-  if (search.stand_in && waited >= kSecondDisk) return finish(number, Saved::by_stand_in_alone);
+  if (search.seconded && waited >= kSecondDisk) return finish(number, Saved::on_one_disk);
   if (waited >= ownership::Granter::kExchangeLife / 2 && !std::exchange(search.reported, true))
     context_.problem("no_witness", "no nearby router could save a lease, so it was not acknowledged");
   // To begin again sooner would throw away the answers that are on their way.
   if (waited >= ownership::Granter::kExchangeLife) return give_up(number);
-  if (neighbours_.empty() && waited >= kLinkWait && !search.stand_in)
+  if (neighbours_.empty() && waited >= kLinkWait && !search.seconded)
     return search.first == Search::First::saved ? finish(number, Saved::yes) : give_up(number);
   // One at a time, since each copy costs a page of flash.
-  std::vector<Anchor> nearest = candidates(search.stand_in ? SIZE_MAX : search.tries);
-  if (search.stand_in) std::erase(nearest, *search.stand_in);
+  std::vector<Anchor> nearest = candidates(search.seconded ? SIZE_MAX : search.tries);
+  std::erase_if(nearest, [&](Anchor anchor) { return mesh_.id_of(anchor).hardware() == search.stand_in; });
   Duration wait = kLinkWait / 8;
   if (!nearest.empty()) {
     const Anchor witness = nearest[search.tries % nearest.size()];
@@ -134,7 +135,7 @@ void Witness::ask(uint32_t number) {
     wait = std::max(wait, std::min(std::ranges::min(last_answers_) * 5 / 4, kLongestWait));
     search.asked.try_emplace(witness, context_.now);
   }
-  if (search.stand_in) wait = std::min(wait, kSecondDisk - waited);
+  if (search.seconded) wait = std::min(wait, kSecondDisk - waited);
   context_.after(search.retry, wait, [=, this] { ask(number); });
 }
 
@@ -149,25 +150,37 @@ void Witness::on_message(RouterId from, const Keep& keep) {
   if (record.ended() || record.deadline.era > table::kLastEra ||
       !table::well_formed(record, context_.settings.pool))
     return context_.count("malformed_messages");
-  store_.save(record, [=, this, search = keep.search](bool saved) {
+  // A disk that hangs takes seconds to be given up.
+  if (!store_.error().empty()) answer(from, keep.search, record, false);
+  store_.save(record, [=, this, errand = keep.search](bool saved) { answer(from, errand, record, saved); });
+}
+
+void Witness::answer(RouterId granter, uint32_t errand, const Claim& record, bool saved) {
+  if ((errand & Keep::kFirstCopy) != 0) {
     if (!saved) return;
-    if ((search & Keep::kFirstCopy) != 0) on_stood_in(record);
-    // The granter may die before its flood has left.
-    audit_.expect(record, kLinkWait);
-    mesh_.send_routed(from, encode(Kept{search & ~Keep::kFirstCopy}));
-  });
+    on_stood_in(record);
+  }
+  // The granter may die before its flood has left.
+  audit_.expect(record, kLinkWait);
+  mesh_.send_routed(granter, encode(Kept{errand & ~Keep::kFirstCopy, saved}));
 }
 
 void Witness::on_message(RouterId from, const Kept& kept) {
   const auto found = searches_.find(kept.search);
   if (found == searches_.end()) return;
   Search& search = found->second;
+  if (!kept.saved) {
+    if (search.renews && search.first == Search::First::saved && !std::exchange(search.seconded, true))
+      ask(kept.search);
+    return;
+  }
   if (const auto anchor = mesh_.find(from); anchor && search.asked.contains(*anchor))
     last_answers_ = {last_answers_.back(), context_.now - search.asked.at(*anchor)};
   if (search.first != Search::First::saved) {
-    search.stand_in = mesh_.find(from);
+    search.stand_in = from.hardware();
+    search.seconded = true;
     on_first_copy(kept.search);
-  } else if (!search.stand_in || search.stand_in != mesh_.find(from)) {
+  } else if (search.stand_in != from.hardware()) {
     finish(kept.search, Saved::yes);
   }
 }

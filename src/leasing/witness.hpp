@@ -21,13 +21,14 @@ struct Keep {
 struct Kept {
   static constexpr Topic kTopic = Topic::kept;
   uint32_t search = 0;
-  auto fields() { return std::tie(search); }
+  bool saved = true;  // or else the sender's disk has failed, and it has the record only in memory
+  auto fields() { return std::tie(search, saved); }
 };
 
 // Gets a record on to a second router's disk, and does the same for others.
 class Witness {
  public:
-  enum class Saved : uint8_t { no, by_stand_in_alone, yes };
+  enum class Saved : uint8_t { no, on_one_disk, yes };
   using Done = std::function<void(Saved)>;
   using Message = std::variant<Keep, Kept>;
 
@@ -46,6 +47,7 @@ class Witness {
   bool has_stand_in() const { return half_done_ && searches_.at(*half_done_).stand_in; }
   bool saving(Ipv4 address) const;
   // Calls `done` later: with `yes` when a second disk has synced the record, or this router has no neighbour.
+  // What save_anywhere() has saved makes do with one disk after a while, if a second router has it too.
   // If too many searches are open, the oldest fails now.
   void find(const Claim& record, Done done);
 
@@ -65,7 +67,10 @@ class Witness {
     bool reported = false;
     // While the record is on no disk yet: how this router's own stands.
     enum class First : uint8_t { saved, saving, failed } first = First::saved;
-    std::optional<Anchor> stand_in;  // it has the first copy
+    std::optional<uint32_t>
+        stand_in;  // the hardware that has the first copy, which a restart does not change
+    bool renews = false;
+    bool seconded = false;  // the renewal is on a disk, and two routers have it
     Timer retry;
   };
 
@@ -76,6 +81,7 @@ class Witness {
   void on_first_copy(uint32_t number);
   uint32_t open(const Claim& record, Done done);
   void finish(uint32_t number, Saved saved);
+  void answer(RouterId granter, uint32_t errand, const Claim& record, bool saved);
 
   Context& context_;
   table::Audit& audit_;

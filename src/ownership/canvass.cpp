@@ -1,13 +1,27 @@
 #include "ownership/canvass.hpp"
 
 namespace tidemesh::ownership {
+namespace {
+
+bool can_ask(const Environment& env, Ipv4 address, Mac phone) {
+  if (env.ring().reached() > Canvass::kMostRouters || env.ring().shared_with_the_absent(address))
+    return false;
+  const auto lapse = env.lapses().at(env, address);
+  // With leases as long as the rest, few addresses are resting at a time, except after a start.
+  return !lapse || lapse->phone == phone || lapse->recalled || env.settings().lease < kLongestTransit;
+}
+
+}  // namespace
 
 bool Canvass::can_clear(const Environment& env, Ipv4 address, Mac phone) {
+  if (env.lapses().bars(env, address, phone) && !env.ring().all_merged(env.now())) return false;
+  return can_ask(env, address, phone);
+}
+
+bool Canvass::is_early(const Environment& env, Ipv4 address, Mac phone) {
   const Ring& ring = env.ring();
-  if (ring.reached() > kMostRouters || ring.shared_with_the_absent(address)) return false;
-  // With leases as long as the rest, few addresses are resting at a time.
-  return !env.lapses().bars(env, address, phone) ||
-         (env.settings().lease < kLongestTransit && ring.all_merged(env.now()));
+  return !can_clear(env, address, phone) && can_ask(env, address, phone) &&
+         ring.reached() == ring.members().size();
 }
 
 // The table keeps a record for kRest after its lease, so it can vouch for no longer.

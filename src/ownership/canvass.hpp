@@ -13,6 +13,8 @@ class Canvass {
 
   // False unless every router that may be handing the address out, or renewing it, can be asked.
   static bool can_clear(const Environment& env, Ipv4 address, Mac phone);
+  // Not yet, but only because a router has just come.
+  static bool is_early(const Environment& env, Ipv4 address, Mac phone);
   // What this router's own table and disk have to say.
   static Duration quiet_for(const Environment& env, const AskQuiet& question);
 

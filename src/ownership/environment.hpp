@@ -40,6 +40,9 @@ enum class Safeguard : uint8_t {
   kept_lapse,       // a steward learns of its resting addresses again after a start
   kept_rank,        // a router that is still starting renews a recalled claim as a recalled one
   remembered_end,   // an address whose lease was given up goes only to a phone that is using it
+  brief_word,       // a phone is told no more than a tentative lease's length of what one disk has
+  late_rest,        // a recalled lease's address rests that long from when it is found to be over
+  abstention,       // and for that long a router that has started calls no lease over
 };
 
 // Why a new phone gets no address.

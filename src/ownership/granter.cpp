@@ -45,6 +45,15 @@ Seconds lease_of(const Environment& env, const Claim& record) {
   return std::min(length(env, record.firm()), std::chrono::floor<Seconds>(record.lapses() - env.now()));
 }
 
+// The same, but for time that is on one disk only. Little of that is told, since the address is kept for no
+// longer if that disk is lost.
+Seconds safe_lease_of(const Environment& env, const Claim& record) {
+  const Time witnessed = env.witnessed_until(record);
+  if (witnessed >= record.lapses() || !env.keeps(Safeguard::brief_word)) return lease_of(env, record);
+  const auto left = std::chrono::floor<Seconds>(witnessed - table::kMargin - env.now());
+  return std::min(lease_of(env, record), std::max(left, env.settings().tentative_lease()));
+}
+
 // False once one phone has tied up its share of the pool or the table.
 bool may_claim_another(const Environment& env, Mac phone) {
   const table::ClaimList records = env.claims_of(phone);
@@ -443,8 +452,8 @@ void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const St
     exchange.save_overdue = env.now() + std::clamp(exchange.began + kLongestReconnection - env.now(),
                                                    kShortestWait, kLongestSave);
     if (standing.own && !standing.own->yields())
-      exchange.held_until = std::min(standing.own->lapses() - table::kMargin,
-                                     standing.own->running() ? kNever : exchange.save_overdue + kStopgap);
+      exchange.held_until = standing.own->lapses() - table::kMargin;
+    exchange.vouched = standing.own && standing.own->running();
   }
   if (loan) unsaved_[exchange.ticket] = exchange.borrower.spend();
   exchange.borrower.give_back(env);
@@ -453,18 +462,19 @@ void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const St
   await_save(env, exchange);
 }
 
-// The time that a lease has left on two disks needs no other. The renewal is published all the same.
+// The time that a lease had left needs no second disk. A recalled one may yet be found to be over, so it does
+// need a first. The renewal is published all the same.
 void Granter::await_save(Environment& env, Exchange& exchange) {
   const LeaseRequest request = exchange.request;
-  if (exchange.held_until < env.now() + 1s) return;
+  if (exchange.held_until < env.now() + 1s || !exchange.vouched) return;
   if (env.now() < exchange.save_overdue) return env.wake(request.phone, exchange.save_overdue - env.now());
   const Standing standing = env.standing(request.phone, *request.address);
   if (!standing.wins() || standing.lapses < exchange.held_until) return;
-  const Time until = std::min(exchange.held_until, env.witnessed_until(*standing.own) - table::kMargin);
-  const Seconds left = std::chrono::floor<Seconds>(until - env.now());
+  const Seconds left = std::min(std::chrono::floor<Seconds>(exchange.held_until - env.now()),
+                                safe_lease_of(env, *standing.own));
   if (left < 1s) return;
   abandon(env, request.phone);
-  env.ack(request.phone, *request.address, std::min(left, length(env, standing.own->firm())));
+  env.ack(request.phone, *request.address, left);
 }
 
 // A saved claim is a lease, whether or not its phone ever hears of it.
@@ -473,8 +483,12 @@ void Granter::on_saved(Environment& env, const Claim& record, Ticket ticket, boo
   const auto loan = unsaved_.extract(ticket);
   if (loan && !saved && env.keeps(Safeguard::given_back))
     env.send(loan.mapped().lender, GiveBack{loan.mapped().ticket});
-  if (find(env, record.phone, ticket) != nullptr)
-    return saved ? env.witness(record, ticket) : abandon(env, record.phone);
+  if (Exchange* exchange = find(env, record.phone, ticket)) {
+    if (!saved) return abandon(env, record.phone);
+    env.witness(record, ticket);
+    exchange->vouched = true;
+    return await_save(env, *exchange);
+  }
   if (Exchange* next = find(env, record.phone); next != nullptr && loan && next->request.takes_any())
     advance(env, *next);
 }
@@ -507,11 +521,7 @@ void Granter::acknowledge(Environment& env, Exchange& exchange, const Claim& rec
       revoke(env, record.phone, other.address);
   }
   abandon(env, record.phone);
-  // If a stand-in's disk is the only one and is lost, the others still have an earlier claim. That and the
-  // address's rest outlast a tentative lease's length.
-  const Seconds safe = std::max(std::chrono::floor<Seconds>(env.witnessed_until(record) - env.now()),
-                                env.settings().tentative_lease());
-  env.ack(record.phone, record.address, std::min(lease_of(env, record), safe));
+  env.ack(record.phone, record.address, safe_lease_of(env, record));
 }
 
 void Granter::on_decline(Environment& env, Mac phone, Ipv4 address, Duration waited) {

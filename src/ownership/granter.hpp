@@ -18,8 +18,6 @@ class Granter {
   static constexpr size_t kMaxExchanges = 1024;
   // From the phone's last request.
   static constexpr Duration kExchangeLife = 16s;
-  // A lease from a disk may yet be found to be over, so it is told only for as long as a slow disk needs.
-  static constexpr Duration kStopgap = 30s;
 
   // False if too many exchanges are open.
   bool on_request(Environment& env, const LeaseRequest& request);
@@ -63,9 +61,10 @@ class Granter {
     // If the phone is reconnecting: when the lease that it had ends, and when to tell it only that.
     Time held_until = Time::min();
     Time save_overdue = kNever;
+    bool vouched = false;  // that lease is running, or a disk has its renewal
     auto fields() {
       return std::tie(request, ticket, asked, borrower, confirmation, awaited, offered, began, patience, had,
-                      wish_refused, saving, saving_took, held_until, save_overdue);
+                      wish_refused, saving, saving_took, held_until, save_overdue, vouched);
     }
   };
 

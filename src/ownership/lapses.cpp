@@ -6,9 +6,16 @@ namespace tidemesh::ownership {
 namespace {
 
 constexpr Duration kSweepEvery = 10s;
+constexpr size_t kInALetter = 40;
+constexpr size_t kMostTold = 4096;
 
+// The disk that had it may have failed long before its router stopped. The lease may have been renewed all
+// that time on one other disk, which is now lost.
 Lapse lapse_of(const Environment& env, const Claim& record) {
-  return {record.address, record.phone, record.lapses() + kLongestTransit - env.now()};
+  Lapse lapse{record.address, record.phone, record.lapses() + kLongestTransit - env.now()};
+  lapse.recalled = record.recalled() && env.keeps(Safeguard::late_rest);
+  if (lapse.recalled) lapse.rest = std::max<Duration>(lapse.rest, env.settings().tentative_lease());
+  return lapse;
 }
 
 }  // namespace
@@ -27,6 +34,23 @@ void Lapses::add(const Environment& env, const Lapse& lapse) {
   Rest& known = resting_.try_emplace(lapse.address, rest).first->second;
   if (rest.until > known.until) known = rest;
   if (known.phone == Mac{}) known.phone = rest.phone;
+  known.recalled |= lapse.recalled;
+}
+
+void Lapses::tell_stewards(Environment& env) const {
+  std::map<RouterId, Lapsed> letters;
+  size_t told = 0;
+  for (const auto& [address, rest] : resting_) {
+    const auto steward = env.ring().steward(address, env.now());
+    if (!rest.recalled || rest.until <= env.now() || !steward || steward == env.self()) continue;
+    if (++told > kMostTold) break;
+    Lapsed& letter = letters[*steward];
+    letter.lapses.push_back({address, rest.phone, rest.until - env.now(), true});
+    if (letter.lapses.size() == kInALetter) env.send(*steward, std::exchange(letter, {}));
+  }
+  for (const auto& [steward, letter] : letters) {
+    if (!letter.lapses.empty()) env.send(steward, letter);
+  }
 }
 
 void Lapses::concede(const Environment& env, Ipv4 address, Mac to) {
@@ -45,7 +69,7 @@ std::optional<Lapse> Lapses::at(const Environment& env, Ipv4 address) const {
   if (!env.keeps(Safeguard::long_rest)) return std::nullopt;
   Lapse latest;
   if (const auto found = resting_.find(address); found != resting_.end() && found->second.phone != Mac{})
-    latest = {address, found->second.phone, found->second.until - env.now()};
+    latest = {address, found->second.phone, found->second.until - env.now(), found->second.recalled};
   // The table keeps a record for some seconds after its lease.
   for (const Claim& record : env.claims_at(address)) {
     if (!record.ended() && !record.live(env.now()) && lapse_of(env, record).rest > latest.rest)
@@ -68,7 +92,7 @@ std::optional<Ipv4> Lapses::last_of(Mac phone) const {
 
 bool Lapses::kept_for(const Environment& env, Ipv4 address, Mac phone) const {
   const auto lapse = at(env, address);
-  if (!lapse || lapse->phone != phone || lapse->rest < kLongestTransit * 2 / 3) return false;
+  if (!lapse || lapse->phone != phone || lapse->rest <= kLongestTransit * 2 / 3) return false;
   const auto found = resting_.find(address);
   return found == resting_.end() || !found->second.conceded || found->second.until < env.now() + lapse->rest;
 }

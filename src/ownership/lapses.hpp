@@ -15,6 +15,8 @@ class Lapses {
   void on_spent(const Environment& env, const Claim& record);
   // Another router remembers it.
   void add(const Environment& env, const Lapse& lapse);
+  // Of the recalled ones. A steward that was beyond a split saw them run out long ago.
+  void tell_stewards(Environment& env) const;
   // The address's steward may give it to that phone, without waiting for this router's news.
   void concede(const Environment& env, Ipv4 address, Mac to = {});
   // A canvass has cleared the address for that phone.
@@ -34,7 +36,8 @@ class Lapses {
     Time until;
     Mac phone;  // zeros if it was conceded with no lease known
     bool conceded = false;
-    auto fields() { return std::tie(until, phone, conceded); }
+    bool recalled = false;
+    auto fields() { return std::tie(until, phone, conceded, recalled); }
   };
 
   std::map<Ipv4, Rest> resting_;  // at most one for each address of the pool

@@ -98,8 +98,16 @@ struct Unused {
 struct Lapse {
   Ipv4 address;
   Mac phone;
-  Duration rest{};  // that the address has left
-  auto fields() { return std::tie(address, phone, rest); }
+  Duration rest{};        // that the address has left
+  bool recalled = false;  // the lease was read from a disk
+  auto fields() { return std::tie(address, phone, rest, recalled); }
+};
+
+// From a router that has started, to a steward that may have forgotten these leases long ago.
+struct Lapsed {
+  static constexpr Topic kTopic = Topic::lapsed;
+  std::vector<Lapse> lapses;
+  auto fields() { return std::tie(lapses); }
 };
 
 // The sender has left the newcomer's arc to it, apart from these addresses.
@@ -120,7 +128,8 @@ struct AskQuiet {
   uint32_t number = 0;
   Ipv4 address;
   Mac phone;
-  auto fields() { return std::tie(number, address, phone); }
+  bool resting = false;  // such a claim has run out at the steward
+  auto fields() { return std::tie(number, address, phone, resting); }
 };
 
 // The sender will renew no lease of that address that has run out, unless the steward agrees.
@@ -131,6 +140,7 @@ struct Quiet {
   auto fields() { return std::tie(number, lasted); }
 };
 
-using Message = std::variant<Borrow, Loan, GiveBack, Introduce, Welcome, Recall, Unused, AskQuiet, Quiet>;
+using Message =
+    std::variant<Borrow, Loan, GiveBack, Introduce, Welcome, Recall, Unused, AskQuiet, Quiet, Lapsed>;
 
 }  // namespace tidemesh::ownership

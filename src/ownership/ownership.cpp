@@ -1,5 +1,7 @@
 #include "ownership/ownership.hpp"
 
+#include "ownership/vacancy.hpp"
+
 namespace tidemesh::ownership {
 namespace {
 
@@ -45,23 +47,29 @@ void Ownership::on_disk_read(Environment& env, std::span<const Claim> disk) {
 }
 
 void Ownership::on_ready(Environment& env) {
+  // After a long blackout, a large district would send a letter for every lease.
+  if (tight(env)) lapses.tell_stewards(env);
   steward.on_timeout(env);
   granter.on_ready(env);
 }
 
 void Ownership::on_message(Environment& env, RouterId from, const Message& message) {
-  if (const auto* welcome = std::get_if<Welcome>(&message); welcome && env.keeps(Safeguard::kept_lapse)) {
-    for (const Lapse& lapse : welcome->lapses) {
+  const auto take = [&](const std::vector<Lapse>& heard) {
+    for (const Lapse& lapse : heard) {
       lapses.add(env, lapse);
       if (env.ring().contains(lapse.address)) lapses.concede(env, lapse.address);
     }
-  }
+  };
+  if (const auto* welcome = std::get_if<Welcome>(&message); welcome && env.keeps(Safeguard::kept_lapse))
+    take(welcome->lapses);
   std::visit(
       [&]<typename Kind>(const Kind& value) {
         if constexpr (std::is_same_v<Kind, Loan> || std::is_same_v<Kind, Recall>) {
           granter.on_message(env, from, value);
         } else if constexpr (std::is_same_v<Kind, AskQuiet> || std::is_same_v<Kind, Quiet>) {
           steward.on_message(env, from, value, lapses);
+        } else if constexpr (std::is_same_v<Kind, Lapsed>) {
+          take(value.lapses);
         } else {
           steward.on_message(env, from, value);
         }

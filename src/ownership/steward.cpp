@@ -96,7 +96,10 @@ bool Steward::may_lend(const Environment& env, Ipv4 address, const Borrow& borro
     return loan.renewed >= standing.own->renewed && this_side(loan);
   };
   if (standing.wins()) return borrow.in_use || !reserved(env, address, phone, later);
-  if (borrow.in_use) return !reserved(env, address, phone, this_side) && may_keep(env, address, phone);
+  if (borrow.in_use) {
+    return !reserved(env, address, phone, this_side) && may_keep(env, address, phone) &&
+           !Canvass::is_early(env, address, phone);
+  }
   return !reserved(env, address, phone) && may_be_vacant(env, address, phone);
 }
 
@@ -237,7 +240,7 @@ void Steward::lend(Environment& env, RouterId to, const Borrow& borrow, Ipv4 add
            .resting = resting});
   if (backed || rival || !Canvass::can_clear(env, address, borrow.phone)) return save(env, lent);
   if (!env.keeps(Safeguard::canvass)) return end_canvass(env, lent, true);
-  lent.canvass.emplace(env, AskQuiet{++canvasses_, address, borrow.phone});
+  lent.canvass.emplace(env, AskQuiet{++canvasses_, address, borrow.phone, resting});
 }
 
 // The borrower's repeats drive the canvass, which so needs no timer.
@@ -252,8 +255,9 @@ void Steward::ask_again(Environment& env, Lent& lent, bool in_use) {
 
 void Steward::on_message(Environment& env, RouterId from, const AskQuiet& question, Lapses& lapses) const {
   if (!env.ready() || !env.in_step() || !env.ring().contains(question.address)) return;
-  const Duration quiet =
-      reserved(env, question.address, question.phone) ? 0s : Canvass::quiet_for(env, question);
+  const bool unsure =
+      reserved(env, question.address, question.phone) || (question.resting && env.now() < abstains_until_);
+  const Duration quiet = unsure ? 0s : Canvass::quiet_for(env, question);
   if (quiet > 0s) lapses.concede(env, question.address, question.phone);
   env.send(from, Quiet{question.number, quiet});
 }
@@ -296,6 +300,10 @@ void Steward::on_caught_up(Environment& env, bool restarted) {
   if (restarted && env.keeps(Safeguard::wariness)) wary_until_ = env.now() + kLongestTransit;
   end_loans(env, [&](const Lent& lent) { return fulfilled(env, lent.claim); });
   introduce(env, false);
+}
+
+void Steward::on_started(const Environment& env) {
+  if (env.keeps(Safeguard::abstention)) abstains_until_ = env.now() + env.settings().tentative_lease();
 }
 
 // Its routes are stale until its neighbours have been heard again.

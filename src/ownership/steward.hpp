@@ -16,6 +16,8 @@ class Steward {
   // `restarted`: others knew an earlier run of this router, whose last loans a lost disk would have
   // forgotten.
   void on_caught_up(Environment& env, bool restarted);
+  // Its last run may have had the only disk with a renewal, and an old disk looks like any other.
+  void on_started(const Environment& env);
   // Another router may have stood in for this one, which must take its arc back as after a start.
   void on_paused(Environment& env);
   // The same goes for one that is back from across a split, though in a large pool it goes on drawing
@@ -41,7 +43,7 @@ class Steward {
   bool open() const { return open_; }
   auto fields() {
     return std::tie(loans_, introductions_, canvasses_, repeated_, open_, rejoined_, met_, merging_until_,
-                    wary_until_);
+                    wary_until_, abstains_until_);
   }
 
  private:
@@ -90,6 +92,7 @@ class Steward {
   bool met_ = false;       // it is open, but has yet to hear from a stranger
   Time merging_until_ = Time::min();
   Time wary_until_ = Time::min();
+  Time abstains_until_ = Time::min();  // from canvasses of resting addresses
 };
 
 }  // namespace tidemesh::ownership

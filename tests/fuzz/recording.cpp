@@ -225,6 +225,7 @@ Recording record(Mode mode) {
           encode(roaming::Outbid{.address = challenge.winner.address, .version = 999, .held_at_age = 9s}),
           encode(roaming::Conceded{challenge.winner.address, 999}),
           encode(ownership::AskQuiet{1, challenge.winner.address, phone(2)}), encode(ownership::Quiet{1, 9s}),
+          encode(ownership::Lapsed{{{address(40), phone(2), 9s, true}}}),
           encode(admin::SecondCopy::Keep{number,
                                          admin::Replicator::Place::of(records::admission_of(phone(number)))}),
           encode(admin::SecondCopy::Kept{number})}) {

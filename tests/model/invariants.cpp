@@ -54,6 +54,8 @@ const char* fault_in_lease(const World& world, Index index, bool agreed) {
     if (theirs && theirs->address == lease.address) return "6: one fragment has granted an address twice";
   }
   const auto& first = world.phones[0].lease;
+  if (index > 0 && history.one_disk && first && first->resident && first->address == lease.address)
+    return "6: an address is granted whose lease was renewed on a disk that is lost";
   if (index > 0 && lease.drawn && first && first->resident && first->address == lease.address &&
       !history.aged_apart && !history.disk_lost)
     return "13: an address is drawn whose lease was renewed unheard";

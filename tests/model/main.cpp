@@ -30,7 +30,10 @@ const std::map<std::string, Safeguard> kSafeguards{{"reservation", Safeguard::re
                                                    {"kept_word", Safeguard::kept_word},
                                                    {"kept_lapse", Safeguard::kept_lapse},
                                                    {"kept_rank", Safeguard::kept_rank},
-                                                   {"remembered_end", Safeguard::remembered_end}};
+                                                   {"remembered_end", Safeguard::remembered_end},
+                                                   {"brief_word", Safeguard::brief_word},
+                                                   {"late_rest", Safeguard::late_rest},
+                                                   {"abstention", Safeguard::abstention}};
 
 int run(int count, char** arguments) {
   CLI::App app{"Search every state of the ownership rules within a budget. Exits 1 at a fault."};
@@ -74,6 +77,9 @@ int run(int count, char** arguments) {
       ->excludes("--roomy", "--crowded", "--ages");
   app.add_flag("--unlisted", bounds.unlisted, "New leases start as tentative")->excludes("--roomy");
   app.add_flag("--unguarded", bounds.unguarded, "A late ending is taken though a claim has come since");
+  app.add_option("--only-disk", bounds.only_disk, "Only this router saved the renewals, until a blackout")
+      ->check(CLI::Range(0, 2))
+      ->needs("--resident");
   app.add_option_function<std::string>(
          "--without", [&](const std::string& name) { bounds.without = kSafeguards.at(name); },
          "A safeguard to take away")

@@ -108,6 +108,7 @@ void start(World& world, const Bounds& bounds, Index index, Disk disk, std::opti
     for (const Claim& record : world.routers[*neighbour]->table) turn.learn(record);
   }
   router.ownership.on_disk_read(turn, saved);
+  if (ran) router.ownership.steward.on_started(turn);
   router.ownership.steward.on_caught_up(turn, ran && neighbour);
   for (const Claim& record : saved) {
     const auto later_grant = [&](const Claim& other) {
@@ -172,6 +173,27 @@ void settle(World& world, const Bounds& bounds) {
   }
 }
 
+// Clocks that ran on date every disk. The routers start in the order of their numbers, from the one after the
+// only disk's, which is lost.
+void renew_on_one_disk(World& world, const Bounds& bounds, Index only) {
+  const Phone::Lease granted = world.phones[0].lease.value();
+  world.history.one_disk = true;
+  for (Index index = 0; index < kRouters; ++index)
+    Turn(world, bounds, index).router().disk_hangs = index != only;
+  while (world.now < granted.until + 2 * ownership::kLongestTransit) {
+    pass(world, bounds, (world.phones[0].lease.value().until - world.now) / 2);
+    request(world, bounds, 0, only, Kind::renewing, granted.address);
+    settle(world, bounds);
+  }
+  for (Index index = 0; index < kRouters; ++index) crash(world, bounds, index);
+  for (Index later = 1; later <= kRouters; ++later) {
+    const Index index = (only + later) % kRouters;
+    start(world, bounds, index, index == only ? Disk::empty : Disk::kept,
+          later == 1 ? std::nullopt : std::optional<Index>((only + 1) % kRouters));
+    settle(world, bounds);
+  }
+}
+
 // Lists the steps that one world allows.
 class Steps {
  public:
@@ -207,10 +229,11 @@ void Steps::of_the_network() const {
     const auto to = world_.running(pending.to);
     const auto from = world_.running(pending.from);
     if (!to || (from ? !world_.joined(*from, *to) : world_.cut_off == to)) continue;
-    static constexpr std::array kMessages{
-        "router {} gets a Borrow",     "router {} gets a Loan",      "router {} gets a GiveBack",
-        "router {} gets an Introduce", "router {} gets a Welcome",   "router {} gets a Recall",
-        "router {} gets an Unused",    "router {} gets an AskQuiet", "router {} gets a Quiet"};
+    static constexpr std::array kMessages{"router {} gets a Borrow",   "router {} gets a Loan",
+                                          "router {} gets a GiveBack", "router {} gets an Introduce",
+                                          "router {} gets a Welcome",  "router {} gets a Recall",
+                                          "router {} gets an Unused",  "router {} gets an AskQuiet",
+                                          "router {} gets a Quiet",    "router {} gets a Lapsed"};
     static constexpr std::array kOthers{"", "router {} saves a claim", "router {} has a claim witnessed",
                                         "router {} saves a loan", "router {} reads an ending"};
     const char* what = pending.kind == Pending::Kind::message ? kMessages.at(pending.message.index())
@@ -397,6 +420,7 @@ World first_world(const Bounds& bounds) {
   if (bounds.full) request(world, bounds, 1, 1, Kind::commit, std::nullopt);
   settle(world, bounds);
   if (bounds.resident) world.phones[0].lease->resident = true;
+  if (bounds.only_disk) renew_on_one_disk(world, bounds, *bounds.only_disk);
   if (bounds.apart) world.cut_off = 0;
   world.history.split = bounds.apart;
   settle(world, bounds);

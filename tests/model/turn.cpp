@@ -97,6 +97,10 @@ bool Turn::saving(Ipv4 address) const {
   });
 }
 
+Time Turn::witnessed_until(const Claim& claim) const {
+  return world_.history.one_disk && claim.phone == mac_of(0) ? now() : claim.lapses();
+}
+
 // Nonces never clash, and every other draw takes the first choice. The search tries each router as the
 // granter.
 uint32_t Turn::random(uint32_t bound) {
@@ -200,6 +204,7 @@ void Turn::forget_loan(const Claim& loan) {
 }
 
 void Turn::write(const Claim& record) {
+  if (router_->disk_hangs) return;
   if (record.state == Claim::State::lent) return insert(router_->disk, record);
   const auto claims =
       select(router_->disk, [](const Claim& held) { return held.state != Claim::State::lent; });
@@ -248,7 +253,8 @@ void Turn::ack(Mac phone, Ipv4 address, Seconds lease) {
   Phone* asker = listening(phone);
   if (asker == nullptr) return;
   const bool resident = asker->lease && asker->lease->resident;
-  *asker = {.lease = {{address, now() + lease, lease == settings().lease, has_company(),
+  *asker = {.lease = {{address, now() + lease, lease == settings().lease,
+                       has_company() && witnessed_until({.until = kNever, .phone = phone}) > now(),
                        asker->request.has_no_lease(), resident}},
             .request = {.transaction = asker->request.transaction}};
 }

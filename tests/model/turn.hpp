@@ -50,6 +50,7 @@ class Turn final : public ownership::Environment {
   bool may_promote_unseen() const override { return false; }
   bool quorum_in_reach() const override { return ready() && !nearest_first().empty(); }
   bool merging() const override { return false; }
+  Time witnessed_until(const Claim& claim) const override;
   uint32_t random(uint32_t bound) override;
 
   void send(RouterId to, const ownership::Message& message) override;

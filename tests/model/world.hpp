@@ -58,6 +58,9 @@ struct Bounds {
   bool crowded = false;    // the pool counts as tight, though not small
   bool unlisted = false;   // no access point lists the phones, so their new leases are tentative
   bool unguarded = false;  // a late ending is taken though a claim on its address has come meanwhile
+  // Only this router's disk has worked since the resident's grant. It has renewed the lease there until the
+  // others' claims were long over. Then came a blackout.
+  std::optional<unsigned> only_disk;
   std::optional<Safeguard> without;
 };
 
@@ -69,6 +72,7 @@ struct Router {
   bool up = false;
   bool restarted = false;
   bool ready = true;
+  bool disk_hangs = false;
   ownership::Ownership ownership;
   ownership::Ring ring;
   table::ClaimList table;  // these two are sorted
@@ -78,7 +82,8 @@ struct Router {
   uint8_t nonces = 0;
   uint64_t hash = 0;
   auto fields() {
-    return std::tie(id, up, restarted, ready, ownership, ring, table, disk, stopped, clock_lag, nonces);
+    return std::tie(id, up, restarted, ready, disk_hangs, ownership, ring, table, disk, stopped, clock_lag,
+                    nonces);
   }
 };
 
@@ -120,13 +125,14 @@ struct History {
   bool long_alone = false;     // time has passed since the router that is cut off was
   bool stand_in_lent = false;  // an absent owner's address went out, for want of any other
   bool disk_lost = false;
+  bool one_disk = false;   // no other has had the resident's renewals
   bool overtaken = false;  // a Borrow came after its GiveBack or its claim, so only a recall ends the loan
   bool forgetful_lent = false;  // so did one whose owner or last borrower had lost its disk
   uint8_t ever_lent = 0;        // a bit for each address
   uint8_t ever_started = 0;     // and for each router
   auto fields() {
-    return std::tie(split, aged_apart, long_alone, stand_in_lent, disk_lost, overtaken, forgetful_lent,
-                    ever_lent, ever_started);
+    return std::tie(split, aged_apart, long_alone, stand_in_lent, disk_lost, one_disk, overtaken,
+                    forgetful_lent, ever_lent, ever_started);
   }
 };
 

@@ -51,12 +51,13 @@ TEST(LeaseSaved, ForbidsASecondGrantAfterABlackoutThatLostOneDisk) {
   EXPECT_EQ(violations(2), 0);
 }
 
-// Phone 0 has a firm lease from `granted`. It reconnects at t=60, and waits 2 s to be told `lease_s`.
-bool is_demoted(Duration granted, uint32_t lease_s, const std::string& faults = "", bool said_so = false) {
+// Phone 0 has a firm lease from `granted`. It asks again at t=60, and waits 2 s to be told `lease_s`.
+bool is_demoted(Duration granted, uint32_t lease_s, const std::string& faults = "", bool said_so = false,
+                Asking asking = Asking::reboot) {
   Trial trial(12, faults);
   trial.acks(granted, 0, 0);
   Sight& ack = trial.acks(62s, 0, 0, lease_s);
-  ack.asking = Asking::reboot;
+  ack.asking = asking;
   ack.asked = ack.requested = 60s;
   if (said_so)
     trial.record.table_events.push_back(
@@ -64,35 +65,39 @@ bool is_demoted(Duration granted, uint32_t lease_s, const std::string& faults = 
   return says(trial, "as tentative");
 }
 
-TEST(SmallFragment, TakesAShortAckForFirmOnlyIfItIsTheTimeLeftOrAStopgapAfterAStart) {
+TEST(SmallFragment, TakesAShortAckForFirmOnlyIfItIsTheTimeLeftOrAStartOrADiskPutsThatInDoubt) {
   const std::string restart = dies(20, 5) + R"({"t": 21, "do": "start", "routers": [5]})";
   EXPECT_FALSE(is_demoted(-3500s, 38));
   EXPECT_TRUE(is_demoted(-3500s, 38, "", true));
   EXPECT_FALSE(is_demoted(1s, 25, restart));
   EXPECT_TRUE(is_demoted(1s, 25));
-  EXPECT_TRUE(is_demoted(1s, 38, restart));
+  EXPECT_TRUE(is_demoted(1s, 38, restart, true));
+  const std::string mended = R"({"t": 10, "do": "disk", "routers": [5], "state": "hung"}
+{"t": 20, "do": "disk", "routers": [5], "state": "ok"})";
+  EXPECT_FALSE(is_demoted(15s, 25, mended));
+  EXPECT_TRUE(is_demoted(30s, 25, mended));
 }
 
-TEST(SmallFragment, TakesAnAckOfATentativeLengthForFirmOnlyAtARouterWhoseOwnDiskIsFaulty) {
-  const auto hangs = [](RouterIndex router) {
-    return fmt::format(R"({{"t": 10, "do": "disk", "routers": [{}], "state": "hung"}})", router) + "\n";
+TEST(SmallFragment, TakesARenewalOfATentativeLengthForFirmOnlyIfItsRouterLacksADisk) {
+  const auto disk = [](int t, RouterIndex router, const char* state) {
+    return fmt::format(R"({{"t": {}, "do": "disk", "routers": [{}], "state": "{}"}})", t, router, state) +
+           "\n";
   };
-  EXPECT_FALSE(is_demoted(1s, kTentative, hangs(0)));
-  EXPECT_TRUE(is_demoted(1s, kTentative, hangs(0), true));
-  EXPECT_TRUE(is_demoted(1s, kTentative - 1, hangs(0)));
-  EXPECT_TRUE(is_demoted(1s, kTentative, hangs(1)));
-  EXPECT_TRUE(
-      is_demoted(1s, kTentative, hangs(0) + R"({"t": 50, "do": "disk", "routers": [0], "state": "ok"})"));
+  EXPECT_FALSE(is_demoted(1s, kTentative, disk(10, 0, "hung"), false, Asking::renew));
+  EXPECT_TRUE(is_demoted(1s, kTentative, disk(10, 0, "hung"), true, Asking::renew));
+  EXPECT_TRUE(is_demoted(1s, kTentative - 1, disk(10, 0, "hung"), false, Asking::renew));
+  EXPECT_FALSE(is_demoted(1s, kTentative, disk(10, 1, "hung"), false, Asking::renew));
+  EXPECT_TRUE(is_demoted(1s, kTentative, disk(10, 2, "hung"), false, Asking::renew));
+  EXPECT_TRUE(is_demoted(1s, kTentative, disk(10, 0, "hung") + disk(50, 0, "ok"), false, Asking::renew));
 }
 
-TEST(AddressKept, DemandsARenewalAtAFaultyDiskIfANeighboursWorks) {
-  for (const bool neighbours_works : {false, true}) {
-    Trial trial(3, fmt::format(R"({{"t": 1, "do": "disk", "routers": [0, {}], "state": "hung"}})",
-                               neighbours_works ? 2 : 1));
+TEST(AddressKept, DemandsARenewalIfItsRoutersDiskOrANeighboursWorks) {
+  for (const std::string_view hung : {"0, 1", "0, 2", "1, 2"}) {
+    Trial trial(3, fmt::format(R"({{"t": 1, "do": "disk", "routers": [{}], "state": "hung"}})", hung));
     trial.stands(-11s, 0, 0);
     trial.acks(-10s, 0, 0, 60);
     trial.sees(20s, 0, 0, Saw::request, Asking::renew).waiting = false;
-    EXPECT_EQ(says(trial, "ran out, unanswered"), neighbours_works);
+    EXPECT_EQ(says(trial, "ran out, unanswered"), hung != "0, 1") << hung;
   }
 }
 

@@ -124,6 +124,41 @@ TEST_F(LapsedLease, IsReadFromTheDiskAtAStart) {
   EXPECT_FALSE(free_for(kPhone));
 }
 
+// Its disk may have hung an hour ago, while another that is now lost went on renewing it.
+TEST_F(LapsedLease, KeepsItFromWhenARecalledOneIsFoundToBeOver) {
+  chosen.lease = 1h;
+  seats.on_route(kOther, false, time);
+  lease.deadline = reading_at(lease.until);
+  time = lease.until + 1h;
+  rules.on_disk_read(*this, std::array{lease});
+  time += 119s;
+  EXPECT_FALSE(free_for(kPhone));
+  time += 1s;
+  EXPECT_TRUE(free_for(kPhone));
+}
+
+TEST_F(LapsedLease, FreesARecalledOneAtOnceIfEveryRouterSaysThatItIsOver) {
+  chosen.lease = 1h;
+  lease.deadline = reading_at(lease.until);
+  fill_the_pool();
+  ask(Kind::commit);
+  answer(table::kRest);
+  EXPECT_THAT(acks, SizeIs(1));
+}
+
+TEST_F(LapsedLease, IsNotCalledOverByARouterThatHasJustStarted) {
+  rules.steward.on_started(*this);
+  const auto quiet = [&](bool resting) {
+    rules.on_message(*this, kOther, AskQuiet{1, lease.address, kPhone, resting});
+    return take<Quiet>().at(0).lasted;
+  };
+  time += 59s;
+  EXPECT_EQ(quiet(true), 0s);
+  EXPECT_GT(quiet(false), 0s);
+  time += 1s;
+  EXPECT_GT(quiet(true), 0s);
+}
+
 TEST_F(LapsedLease, IsToldToTheRouterThatTakesItsArcOver) {
   lease.address = address_of(kOther);
   run_out();

@@ -7,12 +7,17 @@ namespace {
 
 struct SlowDisk : Counter {
   void save(const Claim& record, Ticket ticket) override { saves.emplace_back(record, ticket); }
+  void witness(const Claim& record, Ticket ticket) override {
+    if (has_witness) Counter::witness(record, ticket);
+  }
+  Time witnessed_until(const Claim& claim) const override { return has_witness ? claim.lapses() : time; }
   void finish_the_first_save() {
     rules.granter.on_saved(*this, saves.at(0).first, saves.at(0).second, true);
     pass(0s);
   }
 
   std::deque<std::pair<Claim, Ticket>> saves;
+  bool has_witness = true;
 };
 
 TEST_F(SlowDisk, ALeaseIsSavedOnceAndAcknowledgedForTheTimeThatIsLeft) {
@@ -45,16 +50,17 @@ TEST_F(SlowDisk, APhoneThatReconnectsIsToldTheTimeThatItsLeaseHasLeft) {
   EXPECT_GT(standing(kPhone, address_of(kSelf)).lapses, time + 59min);
 }
 
-TEST_F(SlowDisk, ALeaseThatOnlyADiskVouchesForIsToldForHalfAMinute) {
+// No router would have the lease if that claim proved to be over, and this router died.
+TEST_F(SlowDisk, ALeaseThatOnlyADiskVouchesForIsToldOnceOneDiskHasItsRenewal) {
   start();
   claims = {{table::until_for(time, 40min), address_of(kSelf), 7, 7, 0, kPhone, Claim::State::firm}};
   claims[0].deadline = reading_at(claims[0].until);
+  has_witness = false;
   ask(Kind::init_reboot, address_of(kSelf));
-  pass(2400ms);
+  pass(4s);
   EXPECT_THAT(acks, testing::IsEmpty());
-  pass(200ms);
-  EXPECT_THAT(acks, testing::ElementsAre(30s));
   finish_the_first_save();
+  EXPECT_THAT(acks, testing::ElementsAre(2min));
   EXPECT_TRUE(standing(kPhone, address_of(kSelf)).own.value().running());
 }
 
