@@ -1,11 +1,13 @@
 """Known issues of phones that have two leases or two prefixes. Each test states what should happen."""
 
 import socket
+import time
 
 from rig import GATEWAY_MAC, Network, Phone, Router, holds_for, wait_for
 from rig.open_bug import open_bug, the_bug
 from rig.packets import Capture
 from rig.station import ACK, DECLINE, DISCOVER, REQUEST, Station
+from rig.void import void
 from rig.waiting import repeating
 from test_ipv6 import POOL6, addresses, join, leases_of, preferred, wait_for_address
 
@@ -146,3 +148,28 @@ def test_both_leases_follow_a_phone_back_to_a_router(net: Network) -> None:
     walk_to(routers[2])
     with the_bug():
         wait_for("the route to the other", lambda: routers[2].hosts(leases[0]), 10)
+
+
+@open_bug("neither router seeks the other's address, so no route swings, and nothing else begins a watch")
+def test_clones_with_a_lease_each_are_reported_after_a_merge(net: Network) -> None:
+    routers, mac = net.line(2), "02:00:00:00:40:01"
+    net.start(*routers)
+    net.links[0].cut()
+    wait_for("the split", lambda: all(router.number("routers") == 1 for router in routers))
+    stations = {}
+    for number, router in enumerate(routers):
+        clone, address = net.phone(f"p{number}", router, mac), f"100.64.7.{number + 7}"
+        clone.sysctl("net.ipv6.conf.wlan0.disable_ipv6", 1)
+        clone.run(f"ip address add {address}/14 dev wlan0")  # so that its kernel answers probes
+        stations[address] = Station(clone, mac)
+    began = time.monotonic()
+    for address, station in stations.items():
+        station.send_dhcp(REQUEST, address)
+    if time.monotonic() - began > 0.2:
+        void("the machine held the second request up, so one sighting is clearly the later")
+    for station in stations.values():
+        assert wait_for("a DHCP reply", station.replies)[0].kind == ACK
+    net.links[0].mend()
+    wait_for("both leases to spread", lambda: all(len(router.ctl("leases")) == 2 for router in routers))
+    with the_bug():
+        wait_for("a report", lambda: any(router.ctl("conflicts") for router in routers), 15)
