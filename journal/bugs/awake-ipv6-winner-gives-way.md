@@ -1,4 +1,4 @@
-# A phone with only IPv6 loses a firm lease that it is using
+# A phone with only IPv6 lost a firm lease that it was using
 
 **Found by** a tester (a model), on real daemons.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The later lease makes the first seem unused, so it stands only if the phone answers from it. A phone with no IPv4 answers from its link-local address, and the daemon does not see the packets that the kernel forwards. So `Challenges::on_sighting` never hears of it.
 
-**Still open.** Any answer from a phone with no IPv4 should uphold its lease. That has not been tried.
+**Fix.** [Only a RELEASE makes a winner give way](guess-ends-a-lease.md), which has the cost.
 
-**Test.** `test_a_winner_with_only_ipv6_keeps_the_lease_that_it_is_using` is expected to fail.
+**Test.** `test_a_winner_with_only_ipv6_keeps_the_lease_that_it_is_using`.

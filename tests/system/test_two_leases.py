@@ -1,4 +1,4 @@
-"""Known issues of phones that have two leases or two prefixes. Each test states what should happen."""
+"""Phones that have two leases or two prefixes."""
 
 import socket
 import time
@@ -46,7 +46,6 @@ def cross_a_split(net: Network, **settings: object) -> tuple[Router, Router, Pho
     return near, far, phone, get_second_prefix(phone, far, first)
 
 
-@open_bug("a phone with only IPv6 answers probes from its link-local address, which a challenge does not count")
 def test_a_winner_with_only_ipv6_keeps_the_lease_that_it_is_using(net: Network) -> None:
     near, far = net.line(2, ipv6=POOL6)
     net.start(near, far)
@@ -62,8 +61,7 @@ def test_a_winner_with_only_ipv6_keeps_the_lease_that_it_is_using(net: Network) 
     with repeating(lambda: phone.send_udp(first, "2001:db8:ffff::1", b"call"), 0.1):
         net.links[0].mend()
         near.wait_for_winner()
-        with the_bug():
-            holds_for("the phone holds its lease", lambda: lease in leases_of(phone, near), 10)
+        holds_for("the phone holds its lease", lambda: lease in leases_of(phone, near), 10)
 
 
 @open_bug("a router keeps one address in use for each phone, and gives only that credit")
