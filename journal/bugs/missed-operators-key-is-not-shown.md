@@ -1,0 +1,11 @@
+# A router that had missed the new operator's key looked sound
+
+**Found by** a tester (a model), on real daemons.
+
+**How it showed.** It was off while the others were reloaded, and afterwards ignored every ban and setting. `routers` showed it as enrolled and with no fault, `enrol` exited 0, and `set` counted it. `revoke` then exited 0 with no `--force`, and shut it out.
+
+**Cause.** A router says that it is enrolled by the records that it has, and its row names no operator's key. An order that it refuses is only logged and counted.
+
+**Still open.**
+
+**Test.** `test_revoke_refuses_to_shut_out_a_router_with_the_last_operators_key` is expected to fail.
