@@ -229,3 +229,45 @@ def test_a_restore_onto_a_sound_router_undoes_no_order_at_the_next_revoke(net: N
     retire(desk, portal, second)
     with the_bug():
         holds_for("the ending", lambda: not admitted(portal), 5)
+
+
+@pytest.mark.long
+@open_bug("one write's records for a phone are read back in another order")
+def test_a_reboot_undoes_no_admission_that_all_had_agreed_on(net: Network, desk: Desk) -> None:
+    retired, portal, lamp, other = everyone = net.line(4, operator_key=desk.key, portal_page=PAGE)
+    routers = everyone[1:]
+    net.start(*everyone)
+    enrol(desk, portal, *everyone)
+    phones = {f"02:00:00:00:77:{number:02x}" for number in range(32)}
+    for phone in phones:
+        other.ctl("admit", phone)
+    wait_for("the admissions", lambda: admitted(portal) == phones)
+    net.links[1].cut()
+    cut_power(lamp)
+    cut_power(other)
+    net.start(lamp, other)
+    retire(desk, other, retired)
+    for phone in phones:
+        other.ctl("unadmit", phone)
+    holds_for("the endings", lambda: not admitted(lamp), 3)
+    for phone in phones:
+        portal.ctl("admit", phone)
+    # So the portal saves nothing of the merge, and the lamppost saves it all in one write.
+    for router in [portal, lamp]:
+        router.run("mount --bind -o ro state/admissions state/admissions")
+    assert other.attempt(CTL, "admit", VISITOR).returncode == 1
+    net.links[1].mend()
+    wait_for("the merge", lambda: admitted(lamp) >= phones)
+    holds_for("it, while the key is saved", lambda: admitted(portal) >= phones, 1)
+    cut_power(portal)
+    portal.run("umount state/admissions")
+    portal.start()
+    net.settle(*routers)
+    holds_for("the admissions", lambda: all(admitted(router) >= phones for router in routers), 5)
+    lamp.run("umount state/admissions")
+    lamp.ctl("unadmit", VISITOR)
+    cut_power(lamp)
+    lamp.start()
+    net.settle(*routers)
+    with the_bug():
+        holds_for("the admissions", lambda: admitted(lamp) >= phones, 5)
