@@ -46,5 +46,5 @@ record. So a lead that knows of no other router publishes once it has passed its
 
 ## What remains
 
-A new router that hears nobody goes by its own file. It cannot tell a district that is out of reach from being the first.
-If it is a border with phones of its own, they get out until a link opens.
+A new router that hears nobody cannot tell a district that is out of reach from being the first. Since 0.7 it
+[lets no phone out](bugs/new-border-skips-the-portal.md) until it has met another or is enrolled.

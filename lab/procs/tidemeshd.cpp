@@ -120,6 +120,7 @@ class Tidemeshd : public Daemon {
     const Settings& settings = site_.settings;
     Json keys{{"pool", settings.pool.ipv4},
               {"key_file", "key"},
+              {"unsigned_orders", true},
               {"mesh", Json::array({kRadioName})},
               {"access", kAccessName},
               {"dns", Json::array()},

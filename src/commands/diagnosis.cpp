@@ -52,7 +52,9 @@ std::optional<Json> on_the_air(const Json& status) {
 
 // What stops service comes before what slows it.
 std::optional<Json> cause_in(const Json& status, const Json& links) {
-  if (!status.at("faults").empty()) return cause("router", text(status.at("faults").at(0)));
+  for (const Json& fault : status.at("faults")) {
+    if (!text(fault).starts_with(kAnyBorder)) return cause("router", text(fault));
+  }
   if (!text(status.at("disk_error")).empty())
     return cause("router", "its disk fails, so new phones get no lease");
   if (status.at("ready") != true) return cause("router", "it is catching up");

@@ -5,6 +5,9 @@
 
 namespace tidemesh::shell {
 
+// A fault that begins so is no cause of a phone's trouble.
+inline constexpr const char* kAnyBorder = "whoever opens a router can make it a border";
+
 // Of a reception_line().
 bool is_poor(const Json& reception);
 

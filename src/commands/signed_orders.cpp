@@ -1,5 +1,6 @@
 #include "commands/signed_orders.hpp"
 
+#include "commands/diagnosis.hpp"
 #include "history/wall_time.hpp"
 #include "linux/io/faults.hpp"
 #include "linux/io/text.hpp"
@@ -123,7 +124,11 @@ void report_unspread(const admin::Membership::Unspread& unspread) {
 std::vector<std::string> membership_faults(const records::RecordSet& records,
                                            const std::optional<PublicKey>& own, bool has_uplink) {
   const Context& context = records.context();
-  if (!context.listed_borders) return {};
+  if (!context.listed_borders) {
+    if (!distrusts_routers(context.settings)) return {};
+    return {fmt::format("{}; {}", kAnyBorder,
+                        context.settings.operator_key ? "run tidemeshctl enrol" : kLacksOperatorKey)};
+  }
   std::vector<std::string> faults;
   const uint32_t self = context.id.hardware();
   const std::optional<records::Member> member = find_member(records, self);

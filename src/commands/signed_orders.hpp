@@ -31,6 +31,13 @@ std::vector<records::SingleSetting> singles_to_set(const Json& request);
 Answer list_records(const records::RecordSet& records);
 // Throws std::invalid_argument at the first that is not taken.
 void take_signed(records::RecordSet& records, const Json& request);
+// Whether the settings ask that no stolen router can become a border, as they do unless they say otherwise.
+inline bool distrusts_routers(const Settings& settings) {
+  return !settings.keys.empty() && !settings.unsigned_orders;
+}
+inline constexpr const char* kLacksOperatorKey =
+    "set operator_key at every router and run tidemeshctl enrol, or set unsigned_orders = true if no router "
+    "can be stolen";
 // What the operator has yet to do for this router.
 std::vector<std::string> membership_faults(const records::RecordSet& records,
                                            const std::optional<PublicKey>& own, bool has_uplink);

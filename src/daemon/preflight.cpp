@@ -5,6 +5,8 @@
 #include <filesystem>
 
 #include "admin/terms.hpp"
+#include "commands/diagnosis.hpp"
+#include "commands/signed_orders.hpp"
 #include "daemon/set_up_check.hpp"
 #include "linux/io/faults.hpp"
 #include "linux/io/process.hpp"
@@ -92,6 +94,12 @@ void warn_of_unit(const Config& config, const std::string& path) {
   }
 }
 
+// A start lets this pass, as a fault: a router that stayed down would be out of its operator's reach.
+void require_operator_key(const Settings& settings, const std::string& path) {
+  if (distrusts_routers(settings) && !settings.operator_key)
+    throw ConfigError(fmt::format("{}: with no operator's key, {}; {}", path, kAnyBorder, kLacksOperatorKey));
+}
+
 // A phone's addresses stay valid only if the new pools begin where the old ones did, and are no smaller.
 void refuse_lost_addresses(const Config& held, const Config& fresh) {
   const auto refuse = [](std::string_view key, const Prefix& prefix) {
@@ -123,6 +131,7 @@ Config read_and_warn(const std::string& path, const std::string& original) {
 
 void check_settings(const std::string& path) {
   const Config config = read_and_warn(path, path);
+  require_operator_key(config.settings, path);
   // The router still carries the mesh, so this stops no start.
   if (const std::string refusal = refusal_of_radios(config); !refusal.empty())
     os::log("warning: {}", refusal);
@@ -176,6 +185,7 @@ void stage_change(const Hold& hold, const std::string& label) {
   refuse_switch_from(os::run({hold.program(), "--version"}, Hold::kLongestCheck).complaint);
   const std::string text = os::read_text_if_there(path);
   const Config fresh = read_and_warn(path, path);
+  require_operator_key(fresh.settings, path);
   if (const std::string refusal = refusal_of_radios(fresh); !refusal.empty()) throw ConfigError(refusal);
   if (os::read_text(path) != text) throw ConfigError(path + " changed while it was being checked");
 

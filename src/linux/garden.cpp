@@ -2,10 +2,15 @@
 
 #include <cassert>
 
+#include "linux/io/faults.hpp"
 #include "records/admissions.hpp"
 
 namespace tidemesh::os {
 namespace {
+
+constexpr const char* kLacksOrders =
+    "this router has met no other, so it may lack the district's portal, and lets no phone out; if it is the "
+    "first, run tidemeshctl enrol";
 
 // Phones take a redirect of their probes as the sign of a portal. Not all of them know status 511.
 std::string redirect_to(const std::string& page) {
@@ -22,13 +27,22 @@ std::string redirect_to(const std::string& page) {
 
 }  // namespace
 
-Garden::Garden(Kernel& kernel, admin::Admin& admin) : Watcher(admin.records), kernel_(kernel), admin_(admin) {
+// A router that had neighbours in an earlier run has saved whatever orders they had.
+Garden::Garden(Kernel& kernel, admin::Admin& admin)
+    : Watcher(admin.records),
+      kernel_(kernel),
+      admin_(admin),
+      has_had_orders_(!admin.acquaintances.all().empty()) {
   kernel.forwarding.before_delivery = [this](uint32_t place, Mac phone) {
+    has_had_phones_ = true;
     if (!publish_end(place, phone) && walled_) arrived_unadmitted_.push_back(phone);
   };
 }
 
-Garden::~Garden() { kernel_.forwarding.before_delivery = nullptr; }
+Garden::~Garden() {
+  kernel_.forwarding.before_delivery = nullptr;
+  report_fault("orders", "");
+}
 
 void Garden::configure(const GardenPolicy& policy) {
   std::memcpy(kernel_.programs.tables().garden.redirect, redirect_to(policy.page).data(),
@@ -38,7 +52,25 @@ void Garden::configure(const GardenPolicy& policy) {
   poll();
 }
 
+// A new router cannot tell a district that is out of reach, and may have a portal, from being the first. Only
+// a neighbour or the operator can say. With no operator's key, no order brings a portal.
+bool Garden::lacks_orders() {
+  if (has_had_orders_ || !admin_.context().settings.operator_key) return false;
+  if (admin_.replicator.awaits_orders()) return true;
+  admin_.records.scan({}, [&](const records::Record& first) {
+    has_had_orders_ = first.name.kind < records::Kind::admission;
+    return false;
+  });
+  has_had_orders_ |= std::ranges::any_of(admin_.acquaintances.all(),
+                                         [](const auto& each) { return each.second.lost == kNever; });
+  return !has_had_orders_;
+}
+
 void Garden::set_shut(bool shut) {
+  const bool unaware = lacks_orders();
+  if (const bool harms = unaware && has_had_phones_; std::exchange(at_fault_, harms) != harms)
+    report_fault("orders", harms ? kLacksOrders : "");
+  shut |= unaware;
   if (std::exchange(shut_, shut) != shut) changed_.set();
 }
 

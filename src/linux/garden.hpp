@@ -16,7 +16,8 @@ class Garden final : records::RecordSet::Watcher {
   ~Garden() override;
 
   void configure(const GardenPolicy& policy);
-  // While the router lacks a safeguard, every phone meets the wall, admitted or not.
+  // While the router lacks a safeguard, every phone meets the wall, admitted or not. Call it once the
+  // orders that have come are obeyed, since those are one.
   void set_shut(bool shut);
   void poll();
 
@@ -25,6 +26,7 @@ class Garden final : records::RecordSet::Watcher {
 
   void on_record(const records::Record& record) override { on_dropped(record.name); }
   void on_dropped(const records::Name& name) override;
+  bool lacks_orders();
   // Says whether the phone is admitted now.
   bool publish_end(uint32_t place, Mac phone);
 
@@ -32,6 +34,9 @@ class Garden final : records::RecordSet::Watcher {
   admin::Admin& admin_;
   bool walled_ = false;
   bool shut_ = false;
+  bool has_had_orders_;
+  bool has_had_phones_ = false;
+  bool at_fault_ = false;
   std::optional<Time> epoch_;            // of the clock by which the ends were published
   std::bitset<kPhoneGroups> changed_;    // groups of phones, by their MAC addresses
   std::vector<Mac> arrived_unadmitted_;  // since the last poll

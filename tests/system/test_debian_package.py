@@ -38,7 +38,12 @@ def test_its_parts_are_in_order(root: Path) -> None:
     examples = root / "usr/share/doc/tidemesh/examples"
     (examples / "key").write_text(KEY)
     (examples / "key").chmod(0o600)
-    subprocess.run([root / "usr/bin/tidemeshd", "--config", examples / "tidemesh.toml", "--check"], check=True)
+    check: list[str | Path] = [root / "usr/bin/tidemeshd", "--config", examples / "tidemesh.toml", "--check"]
+    assert "operator_key" in subprocess.run(check, capture_output=True, text=True).stderr
+    with open(examples / "tidemesh.toml", "a") as file:
+        subprocess.run([root / "usr/bin/tidemeshctl", "new-operator-key", examples / "secret"],
+                       stdout=file, check=True)
+    subprocess.run(check, check=True)
 
 
 def test_systemd_accepts_the_unit(net: Network, root: Path) -> None:
