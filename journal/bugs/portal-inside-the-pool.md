@@ -1,9 +1,11 @@
-# A portal inside the pool's prefix is accepted, and no phone reaches it
+# A portal inside a wide pool passed `--check`, and no phone reached it
 
-**Found by** a tester (a model), on real daemons. **Still open.**
+**Found by** a tester (a model), on real daemons, with `pool = "10.0.0.0/8"` and the manual's portal at 10.99.0.1. Every phone stayed captive, with no fault.
 
-**How it showed.** With the pool 10.0.0.0/8 and the manual's portal at 10.99.0.1, `--check` passed, and phones could not load the page.
+**Cause.** Phones have the pool's mask, so they seek such a host by ARP, which only the gateway answers. Only a resolver there was refused.
 
-**Cause,** by reading. Phones seek that address on their own link, and the gateway does not answer for it. `resolver_in` refuses such an address, but `read_garden_policy` does not.
+**Fix.** One test now serves the resolvers, `portal`, `portal_page` and `portal_prefixes`. An entry of `open_prefixes` there draws a warning, since it cuts nobody off.
 
-**Test.** `test_a_portal_inside_the_pools_prefix_is_refused_or_reached` expects the failure.
+**Cost.** A file with such an address is refused, and `--stage` says so first.
+
+**Test.** `test_a_portal_among_the_phones_own_addresses_is_refused`.

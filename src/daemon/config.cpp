@@ -173,7 +173,12 @@ void read_authentication(const ConfigFile& file, Settings& settings) {
   }
 }
 
-// A phone looks for a resolver on its own link by ARP or neighbour discovery, which only the gateway answers.
+// A phone looks for those on its own link, by ARP or neighbour discovery, which only the gateway answers.
+bool is_among_phones(const Prefix& hosts, const Pool& pool) {
+  if (hosts.v4) return hosts != Prefix::of(pool.gateway(), 32) && pool.ipv4.contains(hosts);
+  return pool.ipv6 && hosts != Prefix::of(pool.gateway6(), 128) && pool.ipv6->contains(hosts);
+}
+
 Prefix resolver_in(const Value& value, const Settings& settings) {
   const Pool& pool = settings.pool;
   const Prefix resolver = address_in(value);
@@ -185,8 +190,7 @@ Prefix resolver_in(const Value& value, const Settings& settings) {
     refuse("no router forwards to such an address");
   if (settings.management && settings.management->contains(resolver))
     refuse("it is a management address, which is closed to them");
-  const Prefix gateway = resolver.v4 ? Prefix::of(pool.gateway(), 32) : Prefix::of(pool.gateway6(), 128);
-  if (resolver != gateway && (resolver.v4 ? pool.ipv4 : *pool.ipv6).contains(resolver)) {
+  if (is_among_phones(resolver, pool)) {
     refuse(fmt::format("it is one of their own addresses. For a resolver on each router, name {}",
                        resolver.v4 ? to_string(pool.gateway()) : to_string(pool.gateway6())));
   }
@@ -345,7 +349,15 @@ os::BorderPolicy read_border_policy(const ConfigFile& file) {
 
 os::GardenPolicy read_garden_policy(const ConfigFile& file, const Settings& settings) {
   os::GardenPolicy garden;
-  if (const auto value = file.find("portal_prefixes")) garden.prefixes = read_open_prefixes(*value);
+  const auto add = [&](const Prefix& hosts, const Value& value) {
+    if (is_among_phones(hosts, settings.pool))
+      value.refuse(
+          fmt::format("phones cannot reach {}, which is among their own addresses", to_string(hosts)));
+    garden.prefixes.push_back(hosts);
+  };
+  if (const auto value = file.find("portal_prefixes")) {
+    for (const Prefix& hosts : read_open_prefixes(*value)) add(hosts, *value);
+  }
   const auto value = file.find("portal_page");
   if (!value) return garden;
   garden.page = value->text();
@@ -356,7 +368,7 @@ os::GardenPolicy read_garden_policy(const ConfigFile& file, const Settings& sett
   const bool listed = !garden.prefixes.empty();
   for (const std::string& uri : {garden.page, settings.portal}) {
     if (const std::optional<Prefix> address = os::address_in(uri)) {
-      garden.prefixes.push_back(*address);
+      add(*address, *value);
     } else if (is_web_address(uri) && !listed) {
       value->refuse(fmt::format("phones could not reach {}; list its addresses in portal_prefixes", uri));
     }
@@ -686,6 +698,11 @@ std::vector<std::string> overridden_in(const Config& config) { return config.fil
 std::vector<std::string> warnings_about(const Config& config) {
   std::vector<std::string> warnings = overridden_in(config);
   if (!config.misfit.empty()) warnings.push_back(config.misfit + "; this router serves no phones");
+  for (const Prefix& hosts : config.border.open_prefixes) {
+    if (is_among_phones(hosts, config.settings.pool))
+      warnings.push_back(fmt::format(
+          "open_prefixes: {} is among the phones' own addresses, so they cannot reach it", to_string(hosts)));
+  }
   const std::string& access = config.interfaces.access;
   if (access.empty()) return warnings;
   if (has_scheme(config.settings.portal, "http://"))

@@ -94,7 +94,6 @@ def test_a_border_with_phones_does_not_answer_arp_for_its_providers_gateway(net:
             f"ip neighbour show {GATEWAY}"), 5)
 
 
-@open_bug("a border lists no network whose route is by its uplink's gateway, or has several next hops")
 @pytest.mark.parametrize("way", ["uplink", "multipath"])
 def test_an_office_that_one_border_has_opened_is_reached_beside_another(net: Network, way: str) -> None:
     server = add_internet(net)
@@ -128,8 +127,7 @@ def test_an_office_that_one_border_has_opened_is_reached_beside_another(net: Net
                 return near.connect_ex(listener.getsockname()) == 0
 
         wait_for("new connections to leave by the east", lambda: calls_from(server, far) == "198.51.100.3")
-        with the_bug():
-            wait_for("a connection to the office", connects, 10)
+        wait_for("a connection to the office", connects, 10)
 
 
 def calls_from(server: Node, phone: Phone) -> str:
@@ -254,27 +252,3 @@ def test_a_resolver_stays_open_while_a_lamppost_across_a_split_has_named_it(net:
     phone.wait_to_ping(SERVER)
     with bound(phone) as near, bound(office, OFFICE, 53) as far, the_bug():
         wait_for("an answer", lambda: is_answered(near, far), 10)
-
-
-@open_bug("phones seek it on their own link, and only a resolver there is refused")
-def test_a_portal_inside_the_pools_prefix_is_refused_or_reached(net: Network) -> None:
-    portal = "10.99.0.1"
-    _, border, lamp = street(net, pool="10.0.0.0/8", portal_page=f"http://{portal}/", open_ports=[80])
-    ip(border, f"address add {portal} dev lo")
-    check = border.attempt(*border.program, "--config", border.configure(), "--check")
-    if check.returncode != 0:
-        assert "portal_page" in check.stderr
-        return
-    lamp.settings["open_ports"] = None
-    net.start(border, lamp)
-    border.write("index.html", "the terms")
-    border.spawn("httpd", f"busybox httpd -f -p {portal}:80")
-    phone = net.phone("phone", lamp)
-    phone.lease(renew=True)
-
-    def fetch(host: str) -> str:
-        return phone.attempt(f"curl -s --noproxy * --max-time 2 -w %{{redirect_url}} http://{host}/").stdout
-
-    wait_for("the redirect", lambda: portal in fetch(SERVER))
-    with the_bug():
-        wait_for("the terms", lambda: "the terms" in fetch(portal), 10)

@@ -1,5 +1,7 @@
 """With no `unsigned_orders`, a district is asked for its operator's key, and a new router for the orders."""
 
+from typing import Any
+
 import pytest
 
 from rig import Network, Router, holds_for, wait_for
@@ -9,7 +11,7 @@ from rig.switching import tidemeshd
 from rig.updating import CTL, Desk
 from test_district_settings import gets_out
 
-DEFAULTS: dict[str, object] = {"unsigned_orders": None, "isolate_phones": None}
+DEFAULTS: dict[str, Any] = {"unsigned_orders": None, "isolate_phones": None}
 ANY_BORDER = "can make it a border"
 
 
@@ -29,7 +31,9 @@ def test_check_and_stage_want_the_operators_key_or_a_waiver(net: Network, desk: 
     for options in [["--check"], ["--stage", "next"]]:
         refused = tidemeshd(router, *options)
         assert "operator_key" in refused and "unsigned_orders" in refused
-    for settings in [{"unsigned_orders": True}, {"unsigned_orders": None, "operator_key": desk.key}]:
+    sound: list[dict[str, object]] = [{"unsigned_orders": True},
+                                      {"unsigned_orders": None, "operator_key": desk.key}]
+    for settings in sound:
         router.configure(**settings)
         assert not tidemeshd(router, "--check")
 

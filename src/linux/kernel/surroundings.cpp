@@ -5,6 +5,7 @@
 
 #include <bit>
 
+#include "base/private_ranges.hpp"
 #include "linux/kernel/exits.hpp"
 #include "linux/kernel/interface_setup.hpp"
 #include "linux/kernel/others_firewall.hpp"
@@ -172,17 +173,29 @@ void read_nearby(Netlink& netlink, const std::vector<Link>& links, const Roles& 
   constexpr size_t kMost = 1024;
   // A shorter prefix than fc00::/7 is a way to the internet.
   constexpr uint8_t kShortest = 7;
+  const auto add = [&](const Prefix& to, int way) {
+    const auto link = std::ranges::find(links, way, &Link::index);
+    if (link == links.end() || link->name == kHubName || found.nearby.size() == kMost) return;
+    // A private network beyond the uplink is this border's alone, whereas every border reaches a public one.
+    const bool by_uplink = link->name == roles.uplink;
+    if (by_uplink ? !is_private(to) : roles.has(link->name)) return;
+    found.nearby.insert(to);
+    if (!by_uplink && (link->mac || link->name == "lo")) found.wired.insert(to);
+  };
+  std::vector<std::pair<Prefix, Exits>> by_several;
   netlink.dump<rtmsg>(RTM_GETROUTE, [&](const rtmsg& route, const Attributes& attributes) {
     if (route.rtm_family != AF_INET && route.rtm_family != AF_INET6) return;
     if (route.rtm_type != RTN_UNICAST && route.rtm_type != RTN_LOCAL) return;
     if (route.rtm_dst_len < kShortest || (route.rtm_flags & RTNH_F_LINKDOWN) != 0) return;
-    const auto link = std::ranges::find(links, attributes.get<int>(RTA_OIF), &Link::index);
-    if (link == links.end() || link->name == kHubName || roles.has(link->name)) return;
     const Prefix to = attributes.prefix(RTA_DST, route.rtm_family, route.rtm_dst_len);
-    if ((!to.v4 && Ipv6{to.bytes}.link_local()) || found.nearby.size() == kMost) return;
-    found.nearby.insert(to);
-    if (link->mac || link->name == "lo") found.wired.insert(to);
+    if (route.rtm_protocol == kProtocol || (!to.v4 && Ipv6{to.bytes}.link_local())) return;
+    const auto way = attributes.get<int>(RTA_OIF);
+    if (way != 0) return add(to, way);
+    if (by_several.size() < kMost) by_several.emplace_back(to, Exits(attributes));
   });
+  for (const auto& [to, exits] : by_several) {
+    for (const Exit& exit : exits.list(netlink)) add(to, exit.link);
+  }
   found.nearby.insert(found.uplink_subnets.begin(), found.uplink_subnets.end());
 }
 

@@ -1,0 +1,11 @@
+# An opened office beyond the uplink, or by two next hops, was announced to nobody
+
+**Found by** a tester (a model), on real daemons. A phone near another border could open no connection to it.
+
+**Cause.** The list of a border's networks skipped every route by an interface with a role, and every route that names no single interface.
+
+**Fix.** It has each next hop of such a route, and private networks that have a route of their own by the uplink. Public ones there are left out, since every border reaches them.
+
+**Cost.** A provider's private resolver, to which only one border has a route of its own, is now reached by that border alone.
+
+**Test.** `test_an_office_that_one_border_has_opened_is_reached_beside_another`.
