@@ -88,8 +88,8 @@ class Leasing final : ownership::Environment {
   Duration challenge(Mac phone, Ipv4 address) override { return helpers_.challenge(phone, address); }
   bool ran_out(const Claim& record) const override;
   bool quorum_in_reach() const override { return ready() && helpers_.quorum.in_reach(); }
-  bool merging() const override { return !merged_within(0s); }
-  bool merged_within(Duration time) const override;
+  bool merging() const override { return readiness_.arrivals().merged() < Quorum::kRouters; }
+  bool awaits_leases() const override { return readiness_.arrivals().awaited(); }
   Time witnessed_until(const Claim& claim) const override {
     return unwitnessed_.witnessed_until(claim, copy_.keeps(claim.address), now());
   }
@@ -120,7 +120,7 @@ class Leasing final : ownership::Environment {
 
   void await_witness(const Claim& record);
   void publish_disk();
-  void watch_merge();
+  bool review_former_owners();
   void save_ring();
   void save_ring_soon();
 
@@ -142,11 +142,9 @@ class Leasing final : ownership::Environment {
   Timer disk_timer_;
   Timer overdue_timer_;
   Timer ring_timer_;
-  Timer merge_timer_;
   Timer stranger_timer_;
   Time joining_until_ = Time::min();  // it knew only a few routers, and has met others
-  Time merged_ = Time::min();         // the routers that were back by then have brought their leases
-  Time became_ready_ = Time::min();
+  bool has_been_ready_ = false;
   bool has_caught_up_ = false;  // it does so again after a long pause, which loses nothing
 };
 

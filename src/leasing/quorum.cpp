@@ -33,10 +33,6 @@ void Quorum::confirm(Done done) {
   call_soon();
 }
 
-bool Quorum::behind() const {
-  return readiness_.catching_up() || heard_behind_ > context_.now - ownership::kLongestRetry;
-}
-
 void Quorum::call_soon() {
   const Time due = pace_.ready_at(context_.now, 1);
   if (due < timer_.due()) timer_.set(context_.timers, due, [this] { call_ballot(); });
@@ -83,7 +79,7 @@ void Quorum::call_ballot() {
 }
 
 void Quorum::on_message(RouterId from, const Confirm& confirm) {
-  mesh_.send_routed(from, encode(Confirmed{confirm.ballot, readiness_.informed(), readiness_.catching_up()}));
+  mesh_.send_routed(from, encode(Confirmed{confirm.ballot, readiness_.informed()}));
 }
 
 Quorum::Heard Quorum::heard(uint32_t first) const {
@@ -115,7 +111,6 @@ void Quorum::on_message(RouterId from, const Confirmed& confirmed) {
   const auto anchor = mesh_.find(from);
   if (ballot == ballots_.end() || !anchor || ballot->answers.size() == kMostAsked) return;
   if (std::ranges::count(ballot->answers, from, &Answer::router) > 0) return;
-  if (confirmed.ready && confirmed.behind) heard_behind_ = context_.now;
   if (!confirmed.ready) {
     const bool too_few = mesh_.reachable() < kRouters + ++ballot->unready;
     while (too_few && !waiting_.empty() && waiting_.front().first_ballot <= confirmed.ballot &&

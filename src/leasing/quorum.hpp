@@ -18,9 +18,8 @@ struct Confirm {
 struct Confirmed {
   static constexpr Topic kTopic = Topic::confirmed;
   uint32_t ballot = 0;
-  bool ready = false;   // a router that is catching up does not count
-  bool behind = false;  // it has yet to take all that a neighbour has
-  auto fields() { return std::tie(ballot, ready, behind); }
+  bool ready = false;  // a router that is catching up does not count
+  auto fields() { return std::tie(ballot, ready); }
 };
 
 // Proves that this router is in a fragment of ten, by asking nine others just now. A count of routes proves
@@ -35,8 +34,6 @@ class Quorum {
       : context_(context), readiness_(readiness), mesh_(mesh) {}
 
   bool in_reach() const { return mesh_.reachable() >= kRouters; }
-  // This router, or one that has just answered it, is in the middle of a merge.
-  bool behind() const;
   // Calls `done` once, later. If too many are waiting, the oldest are told that ten did not answer.
   void confirm(Done done);
 
@@ -77,7 +74,6 @@ class Quorum {
   std::deque<Waiter> waiting_;  // at most kMaxWaiting after each ballot
   std::deque<Ballot> ballots_;  // the last kMaxBallots
   uint32_t next_ballot_ = 0;
-  Time heard_behind_ = Time::min();
   TokenBucket pace_{12, 4};  // requests that come together share a ballot, so a crowd cannot fill the links
   Timer timer_;
 };

@@ -54,7 +54,7 @@ class Store {
   // Another file has taken the place of this one, or none. What it holds is added, and is there to recall.
   void absorb(Bytes file);
   // As the file last read had them. Given once.
-  table::SavedClocks clocks() { return std::exchange(clocks_, {}); }
+  table::SavedClocks recall_clocks() { return std::exchange(clocks_, {}); }
   const Landmarks& landmarks() const { return landmarks_; }
   const Told& told() const { return told_; }
   const boost::container::flat_set<uint32_t>& routers() const { return routers_; }

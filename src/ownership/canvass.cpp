@@ -14,7 +14,8 @@ bool can_ask(const Environment& env, Ipv4 address, Mac phone) {
 }  // namespace
 
 bool Canvass::can_clear(const Environment& env, Ipv4 address, Mac phone) {
-  if (env.lapses().bars(env, address, phone) && !env.ring().all_merged(env.now())) return false;
+  if (env.lapses().bars(env, address, phone) && (!env.ring().all_merged(env.now()) || env.awaits_leases()))
+    return false;
   return can_ask(env, address, phone);
 }
 

@@ -92,8 +92,8 @@ class Environment {
   virtual bool quorum_in_reach() const = 0;
   // Its fragment has only just come to have ten routers, and the others' leases are still on their way.
   virtual bool merging() const = 0;
-  // Perhaps, since nothing but time is lacking.
-  virtual bool merged_within(Duration /*time*/) const { return false; }
+  // Some router has come into reach, and its leases have not.
+  virtual bool awaits_leases() const { return false; }
   // When the claim lapses, without the renewals that may be on one disk only.
   virtual Time witnessed_until(const Claim& claim) const { return claim.lapses(); }
   virtual uint32_t random(uint32_t bound) = 0;

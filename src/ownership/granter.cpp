@@ -29,6 +29,7 @@ constexpr Duration kLapsesPatience = 3s;
 constexpr Duration kWishPatience = 4s;
 // A phone waits this long for a merge to end.
 constexpr Duration kWorthAFirmLease = 500ms;
+constexpr Duration kLookAgain = 100ms;
 // Some phones gather offers for a second before they take one up.
 constexpr Duration kTimeToAccept = 2s;
 // A phone that reconnects gives its lease up after 5 s, and may have waited for a steward already.
@@ -353,11 +354,10 @@ void Granter::advance(Environment& env, Exchange& exchange) {
   if (!firm) exchange.confirmation.ask(env, request.phone, exchange.ticket);
   if (!exchange.borrower.loan() && (!address || needs_loan(env, exchange, *address, standing)))
     return borrow(env, exchange, address);
+  if (!firm && env.quorum_in_reach() && env.merging() && env.now() < exchange.began + kWorthAFirmLease)
+    return env.wake(request.phone, kLookAgain);
   // With neither a claim nor a loan, the lease is tentative whatever ten routers say.
   if (!firm && (standing.own || exchange.borrower.loan()) && awaits_ten(env, exchange)) return;
-  if (!firm && exchange.confirmation.by_ten(env) && env.merging() && env.merged_within(kWorthAFirmLease) &&
-      env.now() < exchange.asked + kWorthAFirmLease)
-    return env.wake(request.phone, kWorthAFirmLease / 2);
   // A phone that has walked on meanwhile would be left with a claim that it never heard of, and the district
   // could not tell which of its addresses it uses. One that is still here takes up an offer at once.
   const bool late = request.kind == Kind::commit && request.by_dhcp() && !standing.own &&
@@ -410,6 +410,11 @@ void Granter::refuse(Environment& env, Exchange& exchange, const Standing& stand
   }
   const bool may_be_firm = (standing.own && standing.own->firm()) ||
                            (!request.has_no_lease() && (!standing.own || env.may_promote_unseen()));
+  // Its lease may be on its way. Only between two that are known, of which the winner is firm, would that be
+  // no news.
+  const bool decided = standing.own && standing.rival && standing.rival->firm();
+  if (may_be_firm && !decided && env.quorum_in_reach() && (env.merging() || env.awaits_leases()))
+    return env.wake(request.phone, kLookAgain);
   if (may_be_firm && !exchange.confirmation.fresh(env, request.phone, exchange.ticket)) return;
   const bool allowed = !may_be_firm || exchange.confirmation.by_ten(env);
   abandon(env, request.phone);

@@ -6,12 +6,6 @@
 #include "base/random.hpp"
 
 namespace tidemesh::ownership {
-namespace {
-
-// A merge brings the other side's leases within this time.
-constexpr Duration kMerged = 10s;
-
-}  // namespace
 
 Ring::Ring(Ipv4 first, uint32_t size, RouterId self) : first_(first), size_(size), self_(self) {
   seats_.push_back({point_of(self.hardware()), 0h, self});
@@ -120,10 +114,11 @@ std::optional<uint32_t> Ring::former_owner(RouterId id) const {
   return before.id == self_ && former != former_.end() ? std::optional(former->hardware) : std::nullopt;
 }
 
-bool Ring::review_former_owners(Time now) {
+bool Ring::review_former_owners(Time now, const std::function<bool(RouterId)>& has_leases_of) {
   std::erase_if(former_, [&](const FormerOwner& former) {
     const auto seats = seats_of(former.hardware);
-    return seats.empty() || (seats[0].in_reach() && seats[0].back <= now - kMerged);
+    return seats.empty() ||
+           (seats[0].in_reach() && seats[0].back <= now - kAbsentAfter && has_leases_of(seats[0].id));
   });
   return former_.empty();
 }
@@ -179,12 +174,6 @@ bool Ring::just_came(RouterId id, Time now) const {
   return index && seats_[*index].came > now - kAbsentAfter;
 }
 
-size_t Ring::present_since(Time then, Time ready) const {
-  return std::ranges::count_if(seats_, [&](const Seat& seat) {
-    return seat.id == self_ || (seat.in_reach() && seat.back <= then && seat.came <= std::max(then, ready));
-  });
-}
-
 std::optional<RouterId> Ring::running(uint32_t hardware) const {
   const auto seats = seats_of(hardware);
   return seats.size() == 1 && seats[0].in_reach() ? std::optional(seats[0].id) : std::nullopt;
@@ -205,7 +194,9 @@ bool Ring::settled(Time now) const {
   return std::ranges::all_of(seats_, [&](const Seat& seat) { return seat.in_reach() || seat.absent(now); });
 }
 
-bool Ring::all_merged(Time now) const { return reached_ == seats_.size() && last_came_ <= now - kMerged; }
+bool Ring::all_merged(Time now) const {
+  return reached_ == seats_.size() && last_came_ <= now - kAbsentAfter;
+}
 
 Ring::Arc Ring::between(size_t from, size_t to) const {
   const auto point = [&](size_t index) -> uint32_t {

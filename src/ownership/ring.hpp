@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -50,9 +51,9 @@ class Ring {
   void on_former_owner(uint32_t hardware, Time now);
   // For a router that has introduced itself, in case it is new.
   std::optional<uint32_t> former_owner(RouterId id) const;
-  // Forgets the former owners that have been back for long enough to have told of their leases. The table
-  // must be in step. True if none is left.
-  bool review_former_owners(Time now);
+  // Forgets the former owners whose leases have come, and that have had time to hear of this router. True if
+  // none is left.
+  bool review_former_owners(Time now, const std::function<bool(RouterId)>& has_leases_of);
   // Nothing if no other router may be handing the address out unseen. Otherwise when the last of them went
   // out of reach, or kNever if it has only just come back.
   std::optional<Time> shared_since(Ipv4 address) const;
@@ -71,9 +72,6 @@ class Ring {
   bool absent(uint32_t hardware, Time now) const;
   // The router was absent or a stranger, and came in reach less than kAbsentAfter ago.
   bool just_came(RouterId id, Time now) const;
-  // The routers in reach that have not been absent since then. Nor have they been strangers, unless they were
-  // met before this router became `ready`, for which it had to take their leases.
-  size_t present_since(Time then, Time ready) const;
   // The router in reach that has that hardware address, unless there are several.
   std::optional<RouterId> running(uint32_t hardware) const;
   RouterId owner(Ipv4 address) const { return seats_[seat_of(address)].id; }
@@ -84,7 +82,7 @@ class Ring {
   bool cut_off_since(Time then) const;
   // Whether every address has a steward.
   bool settled(Time now) const;
-  // Every router is in reach, and has been for long enough to have told of its leases.
+  // Every router is in reach, and has had time to hear of the others.
   bool all_merged(Time now) const;
 
   // These are for a router in reach, and are empty for any other.

@@ -4,6 +4,7 @@
 
 #include "babel/per_neighbour.hpp"
 #include "mesh/anchor_set.hpp"
+#include "table/arrivals.hpp"
 #include "table/heard.hpp"
 #include "table/local_roams.hpp"
 #include "table/runs.hpp"
@@ -52,6 +53,10 @@ class Flood {
   bool take_early(NeighbourId neighbour, const Move& move);
   void take_pulled(NeighbourId neighbour, Anchor origin, const Run& run);
 
+  const Arrivals& arrivals() const { return arrivals_; }
+  // `informed`: this router has the table of its fragment.
+  void review_arrivals(bool informed);
+
   const std::vector<NeighbourId>& neighbours() const { return open_; }
   // The mesh's, from a copy that is small enough to stay in the cache.
   std::optional<NeighbourId> next_hop(Anchor anchor) const {
@@ -72,6 +77,8 @@ class Flood {
   uint64_t claims_apart(NeighbourId neighbour) const;
   // For routers that have begun to flood their disks, and whose end marks have not come. They may have died.
   Time disks_awaited_until() const;
+  // Every log that the neighbour has a mark in has a lower origin.
+  size_t origins_of(NeighbourId neighbour) const { return heard_[neighbour].end(); }
   Mark heard(NeighbourId neighbour, LogId log) const { return heard_[neighbour].mark(log); }
   Mark streamed(NeighbourId neighbour, LogId log) const { return heard_[neighbour].streamed(log); }
   void on_conceded(Ipv4 address, Stamp version) { usurpers_.on_conceded(address, version); }
@@ -105,6 +112,8 @@ class Flood {
   void take(NeighbourId neighbour, Runs& runs, const Offered& offered);
   void queue(LogId log);
   void say_once_all_is_sent();
+  void note_marks_sent();
+  size_t unsent() const;
   void prefetch(Lane lane, std::span<const Anchor> origins) const;
   bool is_unflooded(const Move& move) const;
   void strand(const Move& move);
@@ -131,6 +140,7 @@ class Flood {
   std::vector<Move> unflooded_;  // of routers in reach; at most twice as many
   size_t review_at_size_ = 0;
   Usurpers usurpers_;
+  Arrivals arrivals_;
   std::map<Anchor, Time> unfinished_disks_;  // and when each log last grew
   std::optional<Word> to_say_;
   uint32_t reach_changes_ = 0;

@@ -94,6 +94,8 @@ bool Readiness::awaits_disks() {
 
 bool Readiness::has_heard_all() {
   if (!whole_ && table_in_reach()) return false;
+  // A neighbour's word may be for a fragment that was cut off.
+  if (arrivals().awaited() || context_.now < arrivals().broke_off() + kLongestFade) return false;
   // One that was serving before those routers came has phones that wait for it.
   const bool faded = reached_ < most_reached_ && context_.now < reached_most_ + kLongestFade;
   if (!whole_ && !has_served_ && faded) return false;
@@ -105,6 +107,7 @@ void Readiness::take_as_whole() {
 }
 
 Readiness::Step Readiness::advance() {
+  flood_.review_arrivals(informed());
   // Nothing is left to decide, and only a gap that lasts matters.
   if (stage_ == Stage::ready && whole_ && out_of_step_since_ == kNever && context_.now < looked_ + kLookAgain)
     return Step::none;
@@ -134,6 +137,7 @@ Readiness::Step Readiness::advance() {
   }
   stage_ =
       context_.now < formation_.over_at() || draining_ || awaits_copies() ? Stage::informed : Stage::ready;
+  flood_.review_arrivals(informed());
   has_served_ = has_served_ || stage_ == Stage::ready;
   return stage_ == Stage::ready ? Step::ready : Step::none;
 }

@@ -7,8 +7,8 @@ namespace tidemesh::table {
 
 // Decides when a router that has started, or woken from a pause, knows enough to answer.
 //
-// If any router in reach has the table, only a neighbour's word that it has it too will do. If none has, the
-// table is what their disks hold, and each says when it has published its own. Silence proves neither.
+// It needs the leases of every router in reach that is ready. If none has the table, that is what their disks
+// hold, and each says when it has published its own. Silence proves neither.
 class Readiness {
  public:
   // Routers that were in reach may be behind a fade, with leases that this one lacks.
@@ -32,6 +32,8 @@ class Readiness {
   bool settled() const { return ready() && in_step(); }
   // Unsettled for longer than an everyday gap takes to mend.
   bool catching_up() const { return !ready() || out_of_step_since_ < context_.now - kBriefGap; }
+
+  const Arrivals& arrivals() const { return flood_.arrivals(); }
 
   // The disks of fewer routers than this are not taken for the table. They are served from, until more comes
   // into reach.

@@ -122,6 +122,61 @@ TEST_P(LongMerge, ARivalGetsNoPacketsOfAFirmLeaseThatHasYetToCross) {
   EXPECT_FALSE(run_until(3s, [&] { return route_at(9, winner) != posts[0].router->status().id; }));
 }
 
+// Router 10 links a pier of three to the district, and has been off. Each side has given out the same
+// addresses, and the district's leases are firm. They are the last of many to cross.
+struct Pier : Street {
+  static constexpr size_t kLink = 10;
+  static constexpr size_t kPier = 12;
+  static constexpr uint16_t kPairs = 40;
+
+  Pier() : Street(14) {
+    run(5s);
+    posts[kLink].router.reset();
+    posts[0].disk = disk_with_leases(0, 20'000);
+    start(0);
+    run(30s);
+    for (uint16_t number = 0; number < kPairs; ++number) {
+      const Ipv4 both = address(21'000 + 1000 * number);
+      firm.push_back(&join(1 + number, both, 0));
+      rivals.push_back(&join(101 + number, both, kPier));
+    }
+    run(15s);
+    for (const Phone* each : firm) ask_for_lease(*each);
+    run(3s);
+    delay = 100ms;
+    start(kLink);
+  }
+  bool merged() const { return !posts[kPier].router->leases(firm.back()->mac).empty(); }
+  void expect_that_the_firm_leases_win() {
+    ASSERT_TRUE(run_until(2min, [&] { return merged(); }));
+    run(10s);
+    for (const Phone* each : firm) EXPECT_EQ(posts[0].router->holder(each->address).value().phone, each->mac);
+  }
+
+  std::vector<Phone*> firm;
+  std::vector<Phone*> rivals;
+};
+
+TEST_F(Pier, PromotesNoLeaseWhileTheDistrictsCrossAStartingRouter) {
+  for (int second = 0; second < 60 && !merged(); ++second) {
+    for (const Phone* each : rivals) ask_for_lease(*each);
+    run(1s);
+  }
+  expect_that_the_firm_leases_win();
+  for (const Phone* each : rivals) EXPECT_LE(each->leased, 2min);
+}
+
+TEST_F(Pier, RefusesNoPhoneWhoseLeaseIsStillToCross) {
+  ASSERT_TRUE(run_until(20s, [&] { return posts[kPier].router->status().routers == posts.size(); }));
+  ASSERT_FALSE(merged());
+  for (Phone* each : firm) {
+    roam(*each, kPier);
+    ask_for_lease(*each);
+  }
+  expect_that_the_firm_leases_win();
+  for (const Phone* each : firm) EXPECT_EQ(each->naks, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Routes, LongMerge, testing::Values(RouteMode::anchored, RouteMode::plain));
 
 }  // namespace

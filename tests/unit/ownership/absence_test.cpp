@@ -94,6 +94,7 @@ TEST_F(Absence, NoLeaseIsPromotedWhileAMergeMayYetBringItsRival) {
   for (const bool merge : {true, false}) {
     in_a_merge = merge;
     ask(Kind::renewing, claims.at(0).address);
+    pass(500ms);
     confirm_by(true);
     pass(1s);
   }

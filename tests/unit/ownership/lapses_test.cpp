@@ -13,6 +13,7 @@ struct LapsedLease : Counter {
 
   LapsedLease() { chosen.lease = 2min; }
   bool in_step() const override { return !behind; }
+  bool awaits_leases() const override { return awaited; }
   void run_out() {
     claims.push_back(lease);
     time = lease.until;
@@ -38,6 +39,7 @@ struct LapsedLease : Counter {
 
   Claim lease{table::until_for(time, 1min), address_of(kSelf), 7, 7, 0, kHolder, Claim::State::firm};
   bool behind = false;
+  bool awaited = false;
 };
 
 TEST_F(LapsedLease, FreesItsAddressAfterSecondsOnceEveryRouterHasSaidThatItIsOver) {
@@ -107,13 +109,15 @@ TEST_F(LapsedLease, KeepsItBeforeTheTableHasFreedItsRecord) {
   EXPECT_FALSE(free_for(kPhone));
 }
 
-TEST_F(LapsedLease, KeepsItUntilThatRouterHasBeenBackForAWhile) {
+TEST_F(LapsedLease, KeepsItUntilThatRoutersLeasesHaveCome) {
   seats.on_route(kOther, false, time);
   run_out();
   seats.on_route(kOther, true, time);
-  time += 9s;
   EXPECT_FALSE(vacant(*this, lease.address, kPhone, Grade::resting));
-  time += 1s;
+  awaited = true;
+  time += 1min;
+  EXPECT_FALSE(vacant(*this, lease.address, kPhone, Grade::resting));
+  awaited = false;
   EXPECT_TRUE(vacant(*this, lease.address, kPhone, Grade::resting));
 }
 

@@ -35,6 +35,7 @@ class Street : public testing::Test {
     int acks = 0;
     uint32_t mask = 0;  // in the last of them
     Seconds leased{};   // likewise
+    int naks = 0;
     std::function<void()> on_ipv6_probe;
     bool ignores_pings = false;  // to all nodes
   };
@@ -274,6 +275,7 @@ class Street : public testing::Test {
     };
     const uint64_t type = field(12, 2);
     // The DHCP message's type is its first option.
+    if (type == 0x0800 && field(282, 3) == 0x350106) ++to.naks;
     if (type == 0x0800 && field(282, 3) == 0x350105) {
       ++to.acks;
       for (size_t option = 282; field(option, 1) != 255; option += 2 + field(option + 1, 1)) {

@@ -93,6 +93,63 @@ TEST_P(WholeTable, AFadeDoesNotEndACatchUp) {
   EXPECT_EQ(fewest_when_ready(), kMany);
 }
 
+// Router 5 has been cut off, and still calls itself whole.
+struct StaleWord : WholeTable {
+  StaleWord() {
+    net.kill(3);
+    net.kill(4);
+    fill_behind_a_slow_link();
+    // Renewals cross last, long after every router's word.
+    grant_at(0, 0, kMany);
+    net.run(15s);
+    start(3);
+    start(4);
+    net.run(3s);
+    // As a router does soon after, though it is behind.
+    net[3].table.end_disk();
+  }
+};
+
+TEST_P(StaleWord, MakesNoRouterReady) {
+  ASSERT_TRUE(net.run_until([&] { return ready(4); }, 2min));
+  EXPECT_EQ(leases(4), kMany);
+}
+
+TEST_P(StaleWord, IsNotTakenInAFade) {
+  net.cut(2, 3);
+  EXPECT_FALSE(net.run_until([&] { return ready(3) || ready(4); }, 3s));
+}
+
+TEST_P(StaleWord, HoldsNoRouterUpOnceTheOthersAreGone) {
+  net.cut(2, 3);
+  EXPECT_TRUE(net.run_until([&] { return ready(3) && ready(4); }, 7s));
+}
+
+TEST_P(WholeTable, NoRouterHasArrivedBeforeItsLeases) {
+  net.cut(2, 3);
+  fill_behind_a_slow_link();
+  const table::Arrivals& arrivals = net.peek(5).flood.arrivals();
+  ASSERT_EQ(arrivals.merged(), 3U);
+  net.mend(2, 3);
+  ASSERT_TRUE(net.run_until([&] { return arrivals.merged() > 3; }, 2min));
+  EXPECT_EQ(leases(5), kMany);
+  EXPECT_EQ(arrivals.merged(), kRouters);
+}
+
+// Router 3 has had no link on which to say that it lost the others.
+TEST_P(WholeTable, NorDoesAWordOutliveASplitThatBothEndsOfARouterHealFrom) {
+  net.cut(2, 3);
+  net.cut(3, 4);
+  fill_behind_a_slow_link();
+  net.mend(2, 3);
+  net.mend(3, 4);
+  ASSERT_TRUE(net.run_until([&] { return net.peek(5).mesh.reachable() == kRouters; }, 10s));
+  net.run(1s);
+  ASSERT_LT(leases(5), kMany);
+  EXPECT_TRUE(net.peek(5).flood.arrivals().awaited());
+  EXPECT_LT(net.peek(5).flood.arrivals().merged(), 4U);
+}
+
 TEST_P(WholeTable, RoutersThatStartedApartWaitAgainOnceTheTableIsInReach) {
   fill_behind_a_slow_link();
   net.cut(2, 3);
@@ -168,6 +225,7 @@ TEST_P(WholeTable, TheAuditMendsADifferenceOfAnySize) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Table, WholeTable, testing::Range<uint64_t>(1, 3));
+INSTANTIATE_TEST_SUITE_P(Table, StaleWord, testing::Range<uint64_t>(1, 3));
 
 }  // namespace
 }  // namespace tidemesh::test
