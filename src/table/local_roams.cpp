@@ -26,6 +26,14 @@ LocalRoams::LocalRoams(Context& context, Table& table, const mesh::Mesh& mesh)
 // One that is out of reach has no metric. It can spread nothing itself, so all pass its locations on.
 bool LocalRoams::is_near(Anchor origin) const { return mesh_.metric(origin) <= kVicinity; }
 
+// Each step adds to the walk, and is short.
+bool LocalRoams::overlooks(Location after, Location before) const {
+  if (after.walked == kFlooded || !before.known() || before.walked == kFlooded || is_near(after.anchor))
+    return false;
+  return after.walked <= before.walked ||
+         mesh_.metric(after.anchor) > mesh_.metric(before.anchor) + kLongestStep;
+}
+
 // A phone that stayed for longer than the hold will likely do so again. Far routers need the list of exits,
 // and judge a dispute by where its phones are.
 Walked LocalRoams::walked(const Move& move, Location before) {

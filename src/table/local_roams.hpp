@@ -16,6 +16,9 @@ class LocalRoams {
 
   // Whether this router passes on that one's local locations.
   bool is_near(Anchor origin) const;
+  // The local location `after` was made in ignorance of the one that it replaces here, whose router is still
+  // to be told. That may be too far from its own to be near.
+  bool overlooks(Location after, Location before) const;
   void on_reach_changed();
 
  private:

@@ -81,6 +81,16 @@ TEST_F(LocalRoams, SpreadWhenFarTablesNameARouterThatWasNotTold) {
   EXPECT_TRUE(net.settled(1));
 }
 
+TEST_F(LocalRoams, ReachARouterWhoseOwnLocalRoamWasUnknownToTheNext) {
+  net.run(10s);
+  roam(4, 1s);
+  roam(7, 1s);
+  ASSERT_FALSE(names(1, 7));
+  roam(1, 1s);
+  ASSERT_EQ(net.counted("roams_kept_local"), 2U);
+  EXPECT_TRUE(names(7, 1));
+}
+
 TEST_F(LocalRoams, OfARouterThatDiesReachEveryTable) {
   roam(1, 2s);
   roam(0, 1s);
