@@ -27,5 +27,5 @@ setting is lost only if all four meet a new fault. A bad one costs 40 s of servi
 ## Not done
 
 - Nothing was measured at 1,200 routers. `set` costs one survey and one flooded record, and `settings` what `show` does.
-- `set` does not wait for routers to confirm. One that cannot obey lists a fault, which `routers` shows.
+- At first `set` did not wait for routers to confirm. [Now it does](bugs/bad-change-passes.md).
 - The SSID and the mesh's password belong to hostapd and wpa_supplicant, and are out of its reach.

@@ -25,5 +25,9 @@ The test is `test_the_update_from_the_old_release_yields_if_it_lacks_access_afte
 **Undone.** At first idle ports were noted too. Another tester (a model) showed that an unused one that was absent then sent a sound update to its stale `mesh` (`test_an_idle_port_that_is_absent_after_a_boot_is_no_reason_to_restart`). So a spare port still hides a lost one (`test_an_update_that_loses_one_of_two_links_after_a_power_cut_yields[True]`).
 Untried: count a loss only if a noted name is absent, and fewer ports have a neighbour than at the pass.
 
-**Still open.** An update whose uplink or hostapd fails only after a boot stays, since the wrong guess above showed what comparing for those costs (`AnUpdateWhoseUplinkFailsOnlyAfterABootYields`).
-A stand-in that lists one more idle port seems to make up for a lost radio (`AnIdlePortDoesNotMakeUpForALostRadio`). Counting only ports with a neighbour was rejected by argument: a renamed link whose far end boots late would then stay lost for good.
+**Mended in 0.7.** The note now also names the ports that were idle at the pass. A port in use that is absent is a loss, unless a port that was neither in use nor idle is up in its place.
+A lost uplink or hostapd counts again, after ten minutes. A mesh cable's carrier, which was the wrong guess, still does not.
+
+So a border whose provider is down for ten minutes after an update's first boot restarts twice, and runs its stand-in's `mesh` for three minutes.
+A renamed cable whose far end stays off during the stand-in's turn is taken for lost under both, and the update stays.
+The three tests were expected to fail: `AnUpdateWhoseUplinkFailsOnlyAfterABootYields`, `AnIdlePortDoesNotMakeUpForALostRadio` and `test_an_update_that_loses_one_of_two_links_after_a_power_cut_yields[True]`.

@@ -52,6 +52,7 @@ int print_answer(const Options& options, const std::vector<Json>& lines) {
   const auto left_out = [](const Json& router) { return router.contains("left_out"); };
   const auto answered = [](const Json& router) { return !router.at("status").is_null(); };
   const bool failed = (command == "enrol" && std::ranges::any_of(lines, left_out)) ||
+                      (command == "set" && lines.at(0).contains("refused")) ||
                       (command == "show" && std::ranges::none_of(lines, answered)) ||
                       (command == "find" && std::ranges::none_of(lines, holds)) ||
                       (command == "trace" && lines.back().at("outcome") != "delivers") ||

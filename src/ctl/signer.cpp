@@ -5,6 +5,8 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <thread>
+
 #include "admin/terms.hpp"
 #include "commands/client.hpp"
 #include "commands/roster.hpp"
@@ -27,6 +29,7 @@ using Names = std::multimap<uint32_t, std::string>;  // a router's latest comes 
 
 // That many of the longest fit in a request.
 constexpr size_t kRecordsInRequest = 7;
+constexpr Duration kSetConfirmedWithin = 15s;
 
 template <typename... Arguments>
 [[noreturn]] void refuse(fmt::format_string<Arguments...> text, Arguments&&... arguments) {
@@ -192,7 +195,18 @@ std::vector<Json> Signer::set(const Json& request) const {
     std::ranges::copy(records::settings_records({now, single.text()}, single.subject()),
                       std::back_inserter(all));
   sign_and_send(std::move(all));
-  return answer;
+  Json question = request;
+  question["signed_ms"] = now / 1ms;
+  for (const Time end = os::now() + kSetConfirmedWithin;; std::this_thread::sleep_for(300ms)) {
+    try {
+      answer = ask(question);
+    } catch (const std::runtime_error& error) {
+      if (os::now() < end) continue;
+      throw std::runtime_error(
+          fmt::format("it is signed and saved, but no router could be asked for it: {}", error.what()));
+    }
+    if (!answer.at(0).contains("unconfirmed") || os::now() >= end) return answer;
+  }
 }
 
 std::vector<Json> Signer::enrol(const std::vector<std::string>& ids) const {

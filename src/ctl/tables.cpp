@@ -269,6 +269,23 @@ std::string format_history(const Json& answer, const std::string& whose = "this 
   return text + '\n' + aligned(rows);
 }
 
+std::string format_set(const Json& answer) {
+  size_t taken = answer.at("in_reach");
+  std::vector<Row> rows{{"ROUTER", "NOTE"}};
+  for (const auto& [fate, note] : {std::pair("refused", "REFUSED: "),
+                                   {"unconfirmed", "has not confirmed it; ask it with `settings`"},
+                                   {"on_trial", "is trying it, and lists a fault if that fails"}}) {
+    for (const Json& router : answer.value(fate, Json::array())) {
+      --taken;
+      rows.push_back({name_or_id(router, "name", "id"),
+                      note + (router.at("why").is_null() ? "" : cell(router.at("why")))});
+    }
+  }
+  return fmt::format("Signed and saved. Taken by {} of {} in reach, and {} will follow on returning.\n{}",
+                     taken, counted(answer.at("in_reach"), "router"), cell(answer.at("unheard")),
+                     rows.size() == 1 ? "" : '\n' + aligned(rows));
+}
+
 std::string note_on(const Json& user, const Json& border) {
   if (!user.value("had_block", false)) return "PERHAPS: it used that port with no block, as others may have";
   return border.value("had_address", false) ? "had the block with that port"
@@ -599,9 +616,7 @@ std::string format_answer(const std::string& command, const std::vector<Json>& l
   if (command == "top") return format_top(lines);
   if (command == "report") return format_report(lines.at(0));
   if (command == "trace") return format_trace(lines);
-  if (command == "set")
-    return fmt::format("Signed and saved, for {} in reach, and {} that will follow on returning.\n",
-                       counted(lines.at(0).at("in_reach"), "router"), cell(lines.at(0).at("unheard")));
+  if (command == "set") return format_set(lines.at(0));
   const std::map<std::string, std::string (*)(const Json&)> blocks{
       {"find", format_found}, {"show", format_shown}, {"settings", format_settings}};
   if (!blocks.contains(command)) return format_list(command, lines);

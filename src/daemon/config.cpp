@@ -485,17 +485,21 @@ auto rank_of(const records::SingleSetting& single) {
   return std::tuple(narrowness_of(single.pattern), single.signed_at, single.pattern);
 }
 
+// A portal's keys depend on each other.
+bool is_of_portal(std::string_view key) { return key.starts_with("portal"); }
+
 // As they are for a router of that name.
 Config with_overrides(const Config& config, ConfigFile file, const records::DistrictSettings& district,
-                      const std::string& name) {
+                      const std::string& name, const std::vector<std::string_view>& keys = keys_to_set()) {
   if (district.signed_at > config.signed_at) {
-    file.override_in_part(ConfigFile::of_text("the district's settings", district.text),
-                          [](std::string_view key) { return std::ranges::count(kKeysForPhones, key) != 0; });
+    file.override_in_part(
+        ConfigFile::of_text("the district's settings", district.text), [keys](std::string_view key) {
+          return std::ranges::count(kKeysForPhones, key) != 0 && std::ranges::count(keys, key) != 0;
+        });
   }
   std::vector<records::SingleSetting> singles;
   for (const auto& [subject, single] : district.singles) {
-    if (!single.value.empty() && matches(single.pattern, name) &&
-        std::ranges::count(keys_to_set(), single.key) != 0 &&
+    if (!single.value.empty() && matches(single.pattern, name) && std::ranges::count(keys, single.key) != 0 &&
         (file.find("uplink") || !single.key.starts_with("uplink")))
       singles.push_back(single);
   }
@@ -576,13 +580,38 @@ Config read_config(const std::string& path, const std::string& original) {
   return with_district_settings(config, saved_district_settings(Slots(config.state_dir, own).copy()));
 }
 
+// A border that lacked the keys that do fit, such as `nat`, would harm other routers' phones too.
 Config with_district_settings(Config config, const records::DistrictSettings& district) {
-  try {
-    return with_overrides(config, *config.defaults->file, district, config.settings.name);
-  } catch (const ConfigError& error) {
-    config.misfit = error.what();
-    return config;
-  }
+  std::string misfit;
+  const auto fits = [&](const std::vector<std::string_view>& keys) {
+    try {
+      config = with_overrides(config, *config.defaults->file, district, config.settings.name, keys);
+      return true;
+    } catch (const ConfigError& error) {
+      if (misfit.empty()) misfit = error.what();
+      return false;
+    }
+  };
+  std::vector<std::string_view> unfit = keys_to_set();
+  if (fits(unfit)) return config;
+  std::vector<std::string_view> taken;
+  const auto take = [&](std::string_view key) {
+    taken.push_back(key);
+    const bool fit = fits(taken);
+    if (!fit) taken.pop_back();
+    return fit;
+  };
+  // One key may make another fit.
+  while (std::erase_if(unfit, take) != 0) continue;
+  config.misfit = misfit;
+  config.unfit_keys = unfit;
+  return config;
+}
+
+bool misfit_concerns(const Config& config, std::string_view key) {
+  return std::ranges::any_of(config.unfit_keys, [&](std::string_view unfit) {
+    return unfit == key || (is_of_portal(unfit) && is_of_portal(key));
+  });
 }
 
 bool matches(const std::string& pattern, const std::string& name) {
@@ -601,27 +630,46 @@ const records::SingleSetting* overriding(const records::DistrictSettings& distri
 
 bool may_cut_off(std::string_view key) { return std::ranges::count(kKeysOnTrial, key) != 0; }
 
-void check_singles(const Config& config, const records::DistrictSettings& district,
-                   std::span<const records::SingleSetting> fresh) try {
-  // A pattern stands for its routers, since it is matched by itself and by wider ones.
-  std::set<std::string> names;
-  for (const records::SingleSetting& single : fresh) {
+void check_singles(const Config& config, records::DistrictSettings district,
+                   std::span<const records::SingleSetting> fresh, const std::vector<std::string>& names) try {
+  ConfigFile border = *config.defaults->file;
+  border.override_in_part(ConfigFile::of_text("", "uplink = 'any'\nport_blocks = false"),
+                          [](std::string_view key) { return key == "uplink" || key == "port_blocks"; });
+  for (records::SingleSetting single : fresh) {
     if (std::ranges::count(keys_to_set(), single.key) == 0)
       throw std::invalid_argument(fmt::format(R"("{}" {}; the keys to set are {})", single.key,
                                               std::ranges::count(kKeys, single.key) == 0
                                                   ? "is no key"
                                                   : "needs a bundle, or a change to each router's file",
                                               fmt::join(keys_to_set(), ", ")));
-    names.insert(single.pattern);
+    single.signed_at = Duration::max();
+    district.singles[single.subject()] = single;
   }
-  // A portal's keys depend on each other.
+  // A pattern stands for its routers, since it is matched by itself and by wider ones. But another value may
+  // hide a fresh one from it, and not from them.
+  for (const records::SingleSetting& single : fresh) {
+    records::DistrictSettings alone = district;
+    std::erase_if(alone.singles, [&](const auto& each) {
+      return !single.value.empty() && each.second.key == single.key && each.first != single.subject();
+    });
+    with_overrides(config, border, alone, single.pattern);
+  }
+  if (std::ranges::none_of(fresh, is_of_portal, &records::SingleSetting::key)) return;
+  // Patterns may also meet in a router's name. One stands for all that match the same.
+  std::set<std::string> patterns;
   for (const auto& [subject, single] : district.singles) {
-    if (single.key.starts_with("portal")) names.insert(single.pattern);
+    if (is_of_portal(single.key)) patterns.insert(single.pattern);
   }
-  ConfigFile border = *config.defaults->file;
-  border.override_in_part(ConfigFile::of_text("", "uplink = 'any'\nport_blocks = false"),
-                          [](std::string_view key) { return key == "uplink" || key == "port_blocks"; });
-  for (const std::string& name : names) with_overrides(config, border, district, name);
+  std::vector<std::string> all(patterns.begin(), patterns.end());
+  all.insert(all.end(), names.begin(), names.end());
+  std::set<std::vector<bool>> seen;
+  for (const std::string& name : all) {
+    if (!matches(fresh.front().pattern, name)) continue;
+    std::vector<bool> matched;
+    matched.reserve(patterns.size());
+    for (const std::string& pattern : patterns) matched.push_back(matches(pattern, name));
+    if (seen.insert(matched).second) with_overrides(config, border, district, name);
+  }
 } catch (const ConfigError& error) {
   throw std::invalid_argument(error.what());
 }
@@ -647,6 +695,14 @@ nlohmann::json settings_in_force(const Config& config) {
     }
   }
   return all;
+}
+
+std::string uplink_settings_of(const Config& config) {
+  const nlohmann::json all = settings_in_force(config);
+  std::vector<std::string> words;
+  for (const char* key : {"uplink", "nat", "uplink_check", "uplink_interval_ms"})
+    words.push_back(fmt::format("{}={}", key, all.at(key).at("value").dump()));
+  return fmt::format("{}", fmt::join(words, " "));
 }
 
 UpdateSettings read_settings_for_update(const std::string& path) {

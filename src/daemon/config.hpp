@@ -53,8 +53,9 @@ struct Config {
   std::shared_ptr<const ConfigFile> file;  // as it was read, with its overrides
   // This one before the keys that the district may set were read, and so before the district's overrides.
   std::shared_ptr<const Config> defaults;
-  Duration signed_at{};  // the update whose settings are in the file
-  std::string misfit;    // why this router cannot obey the district
+  Duration signed_at{};                      // the update whose settings are in the file
+  std::string misfit;                        // why this router cannot obey the district
+  std::vector<std::string_view> unfit_keys;  // which then have the values that they would have without it
 };
 
 // Its text is "FILE:LINE: cause".
@@ -69,6 +70,8 @@ Config read_config(const std::string& path, const std::string& original = {});
 // In place of any others of the district's. This reads no file.
 Config with_district_settings(Config config, const records::DistrictSettings& district);
 
+bool misfit_concerns(const Config& config, std::string_view key);
+
 // As a shell's wildcards do.
 bool matches(const std::string& pattern, const std::string& name);
 // A setting that would count before the fresh one at a router of that name, or null.
@@ -76,11 +79,14 @@ const records::SingleSetting* overriding(const records::DistrictSettings& distri
                                          const records::SingleSetting& fresh, const std::string& name);
 bool may_cut_off(std::string_view key);
 // Throws std::invalid_argument if a router with this one's file could not obey the district, whose settings
-// include the fresh ones.
-void check_singles(const Config& config, const records::DistrictSettings& district,
-                   std::span<const records::SingleSetting> fresh);
+// lack the fresh ones so far. `names` are those of the known routers.
+void check_singles(const Config& config, records::DistrictSettings district,
+                   std::span<const records::SingleSetting> fresh, const std::vector<std::string>& names);
 // For each key, its "value" and where that is "from".
 nlohmann::json settings_in_force(const Config& config);
+
+// Those that an update may change and that decide whether the uplink works, as text.
+std::string uplink_settings_of(const Config& config);
 
 // What the guards go by: these resolvers are open too.
 Config with_former_resolvers(Config config, std::vector<Prefix> former);

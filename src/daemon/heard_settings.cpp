@@ -18,11 +18,6 @@ constexpr std::string_view kSignedAt = "# signed at ";
 // Each line has those milliseconds, a space and a setting's text.
 constexpr const char* kSinglesFile = "/set.txt";
 
-constexpr Duration kTrial = 10s;
-// A fault elsewhere may have come during a trial. This doubles each time.
-constexpr Duration kFirstRetry = 1min;
-constexpr int kMostTrials = 4;
-
 // 0 if the text starts with none.
 Duration time_in(std::string_view text) {
   int64_t milliseconds = 0;
@@ -34,11 +29,7 @@ Duration time_in(std::string_view text) {
 }  // namespace
 
 HeardSettings::HeardSettings(os::Disk& disk, const std::string& copies)
-    : disk_(disk),
-      copies_(copies),
-      latest_(saved_district_settings(copies)),
-      saved_(latest_.singles),
-      steady_at_(os::now() + kTrial) {}
+    : disk_(disk), copies_(copies), latest_(saved_district_settings(copies)), saved_(latest_.singles) {}
 
 bool HeardSettings::poll(const records::RecordSet& records) {
   const Time now = records.context().now;
@@ -47,14 +38,18 @@ bool HeardSettings::poll(const records::RecordSet& records) {
   const Duration signed_at = latest_.signed_at;
   const records::SingleSettings saved = saved_;
   if (std::exchange(looked_at_, seen) != seen) read(records);
-  if (now >= step_at_) before_ ? end_trial(now) : begin_trial(now);
+  if (now >= trials_.due()) {
+    for (const auto& [subject, single] : trials_.step(now, status())) saved_[subject] = single;
+  }
+  step_at_ = trials_.due();
+  os::report_fault("set", trials_.fault());
   if (saved != saved_) {
     std::string text;
     for (const auto& [subject, each] : saved_)
       text += fmt::format("{} {}\n", each.signed_at / 1ms, each.text());
     save_copy(disk_, copies_ + kSinglesFile, text);
   }
-  records::SingleSettings in_force = before_ ? untried_ : records::SingleSettings();
+  records::SingleSettings in_force = trials_.on_trial();
   in_force.insert(saved_.begin(), saved_.end());
   return std::exchange(latest_.singles, in_force) != in_force || signed_at != latest_.signed_at;
 }
@@ -69,46 +64,39 @@ void HeardSettings::read(const records::RecordSet& records) {
   }
   const Context& context = records.context();
   const auto is_news = [&](const SingleSetting& single) {
-    const auto follows = [&](const records::SingleSettings& known) {
-      const auto old = known.find(single.subject());
-      return old == known.end() ||
-             std::tie(old->second.signed_at, old->second.value) < std::tie(single.signed_at, single.value);
-    };
-    return matches(single.pattern, context.settings.name) && follows(saved_) && follows(untried_);
+    const auto saved = saved_.find(single.subject());
+    const SingleSetting* old = trials_.find(single.subject());
+    if (old == nullptr && saved != saved_.end()) old = &saved->second;
+    return matches(single.pattern, context.settings.name) &&
+           (old == nullptr ||
+            std::tie(old->signed_at, old->value) < std::tie(single.signed_at, single.value));
   };
   for (const auto& [subject, single] :
        singles_in(records.all_of(records::Kind::settings), context.settings.operator_key, is_news)) {
     os::log("the operator has set {}={} on {}", single.key, single.value, single.pattern);
-    const bool risky = may_cut_off(single.key);
-    (risky ? untried_ : saved_)[subject] = single;
-    if (!risky) continue;
-    failed_trials_ = 0;
-    step_at_ = before_ ? context.now + kTrial : steady_at_;
+    // As when a value that has failed is taken back.
+    const bool changes_nothing =
+        single.value.empty() && (!saved_.contains(subject) || saved_[subject].value.empty());
+    if (may_cut_off(single.key) && !changes_nothing) {
+      trials_.add(single, context.now);
+    } else {
+      trials_.remove(subject, context.now);
+      saved_[subject] = single;
+    }
   }
 }
 
-void HeardSettings::begin_trial(Time now) {
-  const Json state = status();
-  if (state.at("ready") == true) before_ = Condition::of(state);
-  step_at_ = now + kTrial;
-}
-
-void HeardSettings::end_trial(Time now) {
-  const std::vector<std::string> losses = Condition::of(status()).losses_since(before_.value());
-  before_.reset();
-  step_at_ = kNever;
-  std::string fault;
-  if (losses.empty()) {
-    untried_.merge(saved_);
-    saved_ = std::exchange(untried_, {});
-  } else {
-    fault = "this router has undone";
-    for (const auto& [subject, each] : untried_) fault += fmt::format(" {}={}", each.key, each.value);
-    fault += ", since with that " + losses.front();
-    steady_at_ = now + kTrial;
-    if (++failed_trials_ < kMostTrials) step_at_ = now + kFirstRetry * (1 << (failed_trials_ - 1));
+Json HeardSettings::fate_of(Duration signed_at, size_t count, const Config& config) const {
+  size_t found = 0;
+  for (const auto& [subject, single] : saved_) {
+    if (single.signed_at != signed_at) continue;
+    ++found;
+    if (misfit_concerns(config, single.key)) return {{"fate", "refused"}, {"why", config.misfit}};
   }
-  os::report_fault("set", fault);
+  const auto order = trials_.orders().find(signed_at);
+  if (order == trials_.orders().end()) return {{"fate", found < count ? "unconfirmed" : "taken"}};
+  if (order->second.failures > 0) return {{"fate", "refused"}, {"why", order->second.setback}};
+  return {{"fate", found + order->second.values.size() < count ? "unconfirmed" : "on_trial"}};
 }
 
 records::DistrictSettings saved_district_settings(const std::string& copies) {

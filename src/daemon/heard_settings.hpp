@@ -1,10 +1,11 @@
 #pragma once
 
+#include "daemon/setting_trials.hpp"
 #include "linux/io/disk.hpp"
-#include "records/district_settings.hpp"
-#include "upgrade/condition.hpp"
 
 namespace tidemesh::shell {
+
+struct Config;
 
 // The latest of the district's settings that have come whole and are for this router. They are also saved in
 // the folder `copies`, since a start needs them before it has read any record, and even if the state's disk
@@ -18,22 +19,20 @@ class HeardSettings {
   bool poll(const records::RecordSet& records);
   const records::DistrictSettings& latest() const { return latest_; }
 
-  std::function<Json()> status;  // the daemon's
+  // What has become of the order of so many values that was signed then, as `set` tells it.
+  Json fate_of(Duration signed_at, size_t count, const Config& config) const;
+
+  std::function<Json()> status;  // as Condition wants it
 
  private:
   void read(const records::RecordSet& records);
-  void begin_trial(Time now);
-  void end_trial(Time now);
 
   os::Disk& disk_;
   const std::string copies_;
   records::DistrictSettings latest_;
   records::SingleSettings saved_;
-  records::SingleSettings untried_;  // they take the place of those that are saved while there is a `before_`
-  std::optional<Condition> before_;
-  int failed_trials_ = 0;
-  Time step_at_ = kNever;  // a trial's beginning or end
-  Time steady_at_;         // until then, the router may be recovering from its start or from a trial
+  SettingTrials trials_{os::now()};
+  Time step_at_ = kNever;
   std::pair<uint64_t, std::optional<PublicKey>> looked_at_;  // the records' revision, and the operator's key
 };
 

@@ -6,6 +6,7 @@
 #include "commands/confirmation.hpp"
 #include "commands/signed_orders.hpp"
 #include "daemon/http.hpp"
+#include "daemon/set_answers.hpp"
 #include "linux/io/state_files.hpp"
 #include "upgrade/slots.hpp"
 #include "upgrade/switch_order.hpp"
@@ -27,37 +28,6 @@ Mac mac_in(const Json& request) {
   const std::optional<Mac> phone = parse_mac(what);
   if (!phone) throw std::invalid_argument(fmt::format(R"("{}" is not a MAC address)", what));
   return *phone;
-}
-
-// Counts the routers that will follow any of the fresh settings. "idle" says why one would hold nowhere.
-Json reach_of(const std::vector<records::SingleSetting>& fresh, const records::DistrictSettings& district,
-              const Roster::List& routers) {
-  Json reach;
-  std::map<uint32_t, bool> up_by_follower;
-  for (const records::SingleSetting& single : fresh) {
-    std::string why_not =
-        fmt::format("no router is known here by a name like '{}'; `routers` lists them", single.pattern);
-    bool holds = single.value.empty();
-    for (const Roster::Entry& entry : routers.entries) {
-      if (!matches(single.pattern, entry.row.name)) continue;
-      if (const records::SingleSetting* other = overriding(district, single, entry.row.name)) {
-        why_not = fmt::format("{} would hold nowhere, since its value for '{}' counts first", single.key,
-                              other->pattern);
-      } else if (single.key.starts_with("uplink") && entry.up &&
-                 !routers.border_names.contains(entry.row.hardware)) {
-        why_not = fmt::format("{} would hold nowhere, since no border has a name like '{}'", single.key,
-                              single.pattern);
-      } else {
-        holds = true;
-        up_by_follower[entry.row.hardware] = entry.up;
-      }
-    }
-    if (!holds) reach["idle"] = why_not;
-  }
-  const size_t in_reach = std::ranges::count_if(up_by_follower, [](const auto& each) { return each.second; });
-  reach["in_reach"] = in_reach;
-  reach["unheard"] = up_by_follower.size() - in_reach;
-  return reach;
 }
 
 std::string too_many_borders() {
@@ -227,7 +197,7 @@ std::optional<Reply> OperatorCommands::on_request(const std::string& command, co
   if (command == "ban") return ban(request);
   if (command == "unban")
     return give_order(request, {}, [&] { bans_.lift(mac_in(request), signers_clock(request)); });
-  if (command == "set") return check_set(request);
+  if (command == "set") return set(request);
   if (command == "records") return records_once_caught_up(request);
   if (command == "signed") return take_signed_order(request);
   return admissions_.on_request(command, request);
@@ -259,28 +229,16 @@ Reply OperatorCommands::take_signed_order(const Json& request) {
 }
 
 // tidemeshctl makes the records, once this has found nothing wrong.
-Reply OperatorCommands::check_set(const Json& request) {
-  const records::RecordSet& records = admin().records;
+Reply OperatorCommands::set(const Json& request) {
   if (!check_signer(request, config_.settings)) throw std::invalid_argument("the signer is missing");
-  const std::vector<records::SingleSetting> fresh = singles_to_set(request);
-  records::DistrictSettings district =
-      settings_signed_after(records, {}).value_or(records::DistrictSettings());
-  // They were checked as they came, and to do that again would hold up handovers.
-  singles_in(records.all_of(records::Kind::settings), {}, [&](const records::SingleSetting& single) {
-    district.singles[single.subject()] = single;
-    return false;
-  });
-  for (const records::SingleSetting& single : fresh) {
-    if (single.value.empty() && !district.singles.contains(single.subject()))
-      throw std::invalid_argument(fmt::format("{} has not been set on '{}'", single.key, single.pattern));
-    district.singles[single.subject()] = single;
+  const SetOrder order(admin().records, request);
+  if (request.contains("signed_ms")) {
+    return inquire(order.query(request), admin::Inquiries::Of::all,
+                   [order](const Roster::List& routers, const Answers& answers) {
+                     return one_object(order.fates(routers, answers));
+                   });
   }
-  if (district.singles.size() > records::SingleSetting::kMost)
-    throw std::invalid_argument(
-        fmt::format("the district has {} settings, which is the most", records::SingleSetting::kMost));
-  check_singles(config_, district, fresh);
-  return surveyed(false,
-                  [this, district, fresh] { return one_object(reach_of(fresh, district, *roster_.list())); });
+  return surveyed(false, [this, order] { return one_object(order.check(config_, *roster_.list())); });
 }
 
 Reply OperatorCommands::ban(const Json& request) {
@@ -327,6 +285,10 @@ Buffer OperatorCommands::answer_to(const std::string& query) {
     return out.take();
   }
   if (query.starts_with(PortQuestion::kQuery)) return port_answers_ ? port_answers_->answer(query) : Buffer();
+  if (query.starts_with(SetOrder::kQuery)) {
+    const std::string text = line_of(std::apply(fate_of_set, SetOrder::read_query(query)));
+    return {text.begin(), text.end()};
+  }
   if (query.starts_with(Period::kQuery)) return bookkeeper_.answer(query);
   const std::string word = query.starts_with(kShowQuery) ? query.substr(kShowQuery.size()) : "";
   if (word.empty() || (word != config_.settings.name && !is_id(word, id_.hardware()))) return {};

@@ -45,7 +45,8 @@ class OperatorCommands {
   // For Prometheus, over HTTP.
   Reply targets(const Prefix& management, uint16_t port);
 
-  // For other routers' `show` and `top`.
+  // For other routers' `show`, `set` and `top`.
+  std::function<Json(Duration signed_at, size_t count)> fate_of_set;
   std::function<Json()> whole_status;
   const os::Airwaves* airwaves = nullptr;
 
@@ -71,7 +72,7 @@ class OperatorCommands {
   Reply give_order(const Json& request, Json answer, const std::function<void()>& give);
   Reply records_once_caught_up(const Json& request);
   Reply take_signed_order(const Json& request);
-  Reply check_set(const Json& request);
+  Reply set(const Json& request);
   Reply ban(const Json& request);
   Answer list_bans() const;
   Reply history(const Json& request);

@@ -187,6 +187,7 @@ void stage_change(const Hold& hold, const std::string& label) {
   const Config fresh = read_and_warn(path, path);
   require_operator_key(fresh.settings, path);
   if (const std::string refusal = refusal_of_radios(fresh); !refusal.empty()) throw ConfigError(refusal);
+  if (!fresh.misfit.empty()) throw ConfigError(fresh.misfit + "; this router would serve no phones");
   if (os::read_text(path) != text) throw ConfigError(path + " changed while it was being checked");
 
   const Config held = read_outline(hold.held_settings(), path, fresh.settings.keys);

@@ -7,11 +7,15 @@ namespace {
 
 constexpr const char* kSetsUp = "can set up its interfaces";
 constexpr const char* kServes = "serves phones";
+constexpr const char* kHasUplink = "has a working uplink";
+constexpr const char* kHears = "hears ";
 constexpr const char* kAlone = "it reaches no other router";
 
 std::string no_longer(const std::string& service) { return "it no longer " + service; }
 
 std::string meshes_by(const std::string& name) { return "meshes by " + name; }
+
+std::string idles(const std::string& name) { return "has the idle port " + name; }
 
 std::string not_up(const Json& interface) { return interface.at("name").get<std::string>() + " is not up"; }
 
@@ -19,10 +23,14 @@ std::vector<std::string> ailments_in(const Json& status) {
   auto ailments = status.at("faults").get<std::vector<std::string>>();
   // These come with the load or by the operator's hand, whichever program runs.
   for (const auto& [subject, text] : os::faults_by_subject()) std::erase(ailments, text);
+  if (os::faults_by_subject().contains(kMisfit)) ailments.emplace_back(kCannotObey);
   if (status.at("ready") != true) ailments.emplace_back("it has not caught up");
   if (status.at("routers") == 1) ailments.emplace_back(kAlone);
   if (status.at("way_out") == "none") ailments.emplace_back("it has no way out");
   if (status.at("uplink") == false) ailments.emplace_back("its uplink does not work");
+  // An uplink that was down before cannot show that other settings for it do no harm.
+  if (status.contains("uplink_settings") && status.at("uplink_works").at("ipv4") != true)
+    ailments.push_back("its uplink has not worked with " + status.at("uplink_settings").get<std::string>());
   for (const Json& interface : status.at("interfaces")) {
     if (interface.at("up") != true) ailments.push_back(not_up(interface));
   }
@@ -45,13 +53,13 @@ Condition Condition::of(const Json& status, const std::function<bool(InterfaceId
       services.push_back(meshes_by(interface.at("name")));
     if (role == "access" && interface.at("up") == true) services.emplace_back(kServes);
   }
-  if (status.at("uplink") == true) services.emplace_back("has a working uplink");
+  if (status.at("uplink") == true) services.emplace_back(kHasUplink);
   if (status.at("way_out_ipv4") != "none") services.emplace_back("has a way out for IPv4");
   if (status.at("way_out_ipv6") != "none") services.emplace_back("has a way out for IPv6");
   size_t radios = 0;
   for (const Json& hostapd : status.at("hostapd")) {
     if (hostapd.at("attached") == true)
-      services.push_back("hears " + std::to_string(++radios) + " of its radios' hostapd");
+      services.push_back(kHears + std::to_string(++radios) + " of its radios' hostapd");
   }
   if (!os::faults_by_subject().contains("interfaces")) services.emplace_back(kSetsUp);
   return {ailments_in(status), services};
@@ -68,23 +76,47 @@ std::vector<std::string> Condition::losses_since(const Condition& before) const 
   return losses;
 }
 
+bool is_cut_off(const Json& status) { return status.at("routers") == 1 && status.at("known_routers") > 1; }
+
+std::vector<std::string> idle_ports(const Json& status, const Condition& kept) {
+  std::vector<std::string> idle;
+  for (const Json& interface : status.at("interfaces")) {
+    const std::string name = interface.at("name");
+    if (interface.at("role") == "mesh" && interface.at("present") == true &&
+        std::ranges::count(kept.services, meshes_by(name)) == 0)
+      idle.push_back(idles(name));
+  }
+  return idle;
+}
+
 ColdStart::Losses losses_after_boot(const Json& status, const Condition& before) {
   const std::vector<std::string> any = Condition::of(status).losses_since(before);
   const auto lost = [&](const std::string& loss) { return std::ranges::count(any, loss) > 0; };
-  const auto present = [&](const char* role) {
-    return std::ranges::count_if(status.at("interfaces"), [&](const Json& interface) {
-      return interface.at("role") == role && interface.at("present") == true;
-    });
+  const auto had = [&](const std::string& service) {
+    return std::ranges::count(before.services, service) > 0;
   };
-  const auto meshes = [](const std::string& service) { return service.starts_with(meshes_by("")); };
-  ColdStart::Losses losses{.alone = lost(kAlone)};
+  const Json& interfaces = status.at("interfaces");
+  const auto is_absent_port = [](const std::string& loss) {
+    return loss.starts_with(no_longer(meshes_by("")));
+  };
   // Names may differ between the two that are compared.
-  if (present("mesh") < std::ranges::count_if(before.services, meshes))
+  const auto is_new_port = [&](const Json& port) {
+    return port.at("role") == "mesh" && port.at("up") == true && !had(meshes_by(port.at("name"))) &&
+           !had(idles(port.at("name")));
+  };
+  const auto is_access = [](const Json& port) {
+    return port.at("role") == "access" && port.at("present") == true;
+  };
+  ColdStart::Losses losses{.alone = lost(kAlone)};
+  if (std::ranges::count_if(any, is_absent_port) > std::ranges::count_if(interfaces, is_new_port))
     losses.all.emplace_back("it lacks a mesh interface");
-  if (present("access") == 0 && lost(no_longer(kServes))) losses.all.push_back(no_longer(kServes));
+  if (std::ranges::none_of(interfaces, is_access) && lost(no_longer(kServes)))
+    losses.all.push_back(no_longer(kServes));
   if (lost(no_longer(kSetsUp))) losses.all.push_back(no_longer(kSetsUp));
   losses.own_fault = !losses.all.empty();
-  if (losses.alone) losses.all.emplace_back(kAlone);
+  std::ranges::copy_if(any, std::back_inserter(losses.all), [](const std::string& loss) {
+    return loss == kAlone || loss == no_longer(kHasUplink) || loss.starts_with(no_longer(kHears));
+  });
   std::ranges::sort(losses.all);
   return losses;
 }

@@ -44,7 +44,7 @@ std::string fault_in(const Slots::Contents& contents, const std::string& copy) {
 std::string obstacle_in(const Json& status) {
   if (is_switching(status)) return "it is held for a switch";
   // It could not tell whether the update cuts it off.
-  if (status.at("routers") == 1 && status.at("known_routers") > 1) return "it reaches no other router";
+  if (is_cut_off(status)) return "it reaches no other router";
   return {};
 }
 
@@ -389,13 +389,19 @@ void Updater::install() {
 
 void Updater::judge_trial(Time now) {
   const Slots::Note& note = contents_.trial;
+  std::map<std::string, std::string> faults = os::faults_by_subject();
+  // No wait would mend that, and phones get nothing meanwhile.
+  if (faults.contains(kMisfit) && std::ranges::count(note.ailments, kCannotObey) == 0)
+    return go_back(faults[kMisfit]);
   if (now < started_ + note.trial) return;
   const Json status = status_();
   const std::vector<std::string> losses = Condition::of(status).losses_since({note.ailments, note.services});
   if (losses.empty()) {
     if (!trouble_.empty()) return;
+    Condition kept = condition_to_keep(status, router_);
+    std::ranges::copy(idle_ports(status, kept), std::back_inserter(kept.services));
     take_step(
-        [this, services = condition_to_keep(status, router_).services] {
+        [this, services = kept.services] {
           slots_.pass_trial();
           slots_.note_services(services);
         },
@@ -405,15 +411,19 @@ void Updater::judge_trial(Time now) {
           os::log("the update has passed its trial");
         });
   } else if (now >= started_ + note.longest()) {
-    // If the disk cannot record this, the next start passes the trial over.
-    stepping_ = true;
-    const std::string errors = os::faults_by_subject()["interfaces"];
-    add_job([this, why = losses.front() + (errors.empty() ? "" : "; " + errors)] { slots_.go_back(why); },
-            [this](const std::string& error) {
-              log_if_any(error);
-              wants_restart_ = true;
-            });
+    const std::string& errors = faults["interfaces"];
+    go_back(losses.front() + (errors.empty() ? "" : "; " + errors));
   }
+}
+
+// If the disk cannot record this, the next start passes the trial over.
+void Updater::go_back(const std::string& why) {
+  stepping_ = true;
+  add_job([this, why] { slots_.go_back(why); },
+          [this](const std::string& error) {
+            log_if_any(error);
+            wants_restart_ = true;
+          });
 }
 
 void Updater::judge_cold_start(const ColdStart& cold_start, Time now) {

@@ -82,6 +82,7 @@ class Updater {
   const Shelf* due() const;
   void install();
   void judge_trial(Time now);
+  void go_back(const std::string& why);
   void judge_cold_start(const ColdStart& cold_start, Time now);
   Step step_with(const admin::Spreader& bundle) const;
   Step step() const { return step_with(spreader()); }

@@ -5,7 +5,6 @@ import socket
 import pytest
 
 from rig import Network, Router, holds_for, wait_for
-from rig.open_bug import open_bug, the_bug
 from rig.state import kept_by, use
 from rig.switching import START_AGAIN, install, start_as_it_is, tidemeshd
 from rig.tracing import traced
@@ -432,8 +431,7 @@ def test_an_update_that_leaves_a_router_alone_after_a_power_cut_yields(net: Netw
     assert router.ctl("captive", "02:00:00:00:99:01")["captive"]
 
 
-@pytest.mark.parametrize("spare_port", [
-    False, pytest.param(True, marks=open_bug("the idle port is counted in place of the lost one"))])
+@pytest.mark.parametrize("spare_port", [False, True])
 def test_an_update_that_loses_one_of_two_links_after_a_power_cut_yields(net: Network, desk: Desk,
                                                                         spare_port: bool) -> None:
     _, router, _ = routers = net.line(3)
@@ -453,8 +451,7 @@ def test_an_update_that_loses_one_of_two_links_after_a_power_cut_yields(net: Net
         router.run(f"ip link set {change}")
     wait_for("its loss", lambda: routers[2].number("routers") == 1)
     with supervised([router]):
-        with the_bug():
-            wait_for("the link to be used again", lambda: routers[2].number("routers") == 3, 75)
+        wait_for("the link to be used again", lambda: routers[2].number("routers") == 3, 75)
         wait_for_steps(router, "next", went_back=1, unaware=2)
 
 

@@ -1,6 +1,5 @@
 #include "upgrade/cold_start.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "upgrade/condition.hpp"
@@ -90,20 +89,21 @@ Day day_with(const Json& update, const Json& stand_in) {
   return day_in([&](bool earlier, Duration) { return earlier ? with_earlier : with_update; });
 }
 
-TEST(ColdStartExpectedToFail, AnUpdateWhoseUplinkFailsOnlyAfterABootYields) {
+TEST(ColdStart, AnUpdateWhoseUplinkFailsOnlyAfterABootYields) {
   Json update = well_border();
   update.update({{"uplink", false}, {"way_out", "none"}, {"way_out_ipv4", "none"}});
   const Day day = day_with(update, well_border());
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(day.on_earlier, 23h), "on_earlier");
+  EXPECT_GT(day.on_earlier, 23h);
+  EXPECT_EQ(day_with(update, update).last, Turn::passed);
 }
 
-TEST(ColdStartExpectedToFail, AnIdlePortDoesNotMakeUpForALostRadio) {
+TEST(ColdStart, AnIdlePortDoesNotMakeUpForALostRadio) {
   Json update = well_border();
   update["interfaces"][1].update({{"present", false}, {"up", false}});
   Json stand_in = update;
   stand_in["interfaces"].push_back({{"name", "idle0"}, {"role", "mesh"}, {"present", true}, {"up", false}});
   const Day day = day_with(update, stand_in);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(day.last, Turn::passed), "day.last");
+  EXPECT_EQ(day.last, Turn::passed);
 }
 
 }  // namespace
