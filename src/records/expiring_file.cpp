@@ -120,7 +120,8 @@ ExpiringFile::ExpiringFile(RecordSet& records, Bytes file)
       written_(context_.now),
       size_(file.size()),
       replace_(file.empty() && records.expiring() > 0) {
-  load(file);
+  if (file.empty()) records.note_empty_disk();
+  load(file, false);
 }
 
 uint32_t ExpiringFile::load_clocks(RecordSet& records, Bytes file) {
@@ -154,7 +155,8 @@ uint32_t ExpiringFile::load_clocks(RecordSet& records, Bytes file) {
   return era;
 }
 
-void ExpiringFile::load(Bytes file) {
+// A backup may have a word put aside that this router has since replaced.
+void ExpiringFile::load(Bytes file, bool found) {
   saved_era_ = load_clocks(records_, file);
   saved_others_ = records_.order_clock().other_eras();
   const auto doubted = doubted_in(records_, file);
@@ -162,7 +164,8 @@ void ExpiringFile::load(Bytes file) {
   visit(file, [&](const Record& record) {
     has_records_ = true;
     const bool in_doubt = doubted.contains(record.name.subject);
-    if (in_doubt || !record.is_private()) records_.load(record, !in_doubt && records_.is_in_own_name(record));
+    if (record.is_private() && (!in_doubt || (found && !records_.find(record.name)))) return;
+    records_.load(record, !in_doubt && records_.is_in_own_name(record));
   });
   loading_ = false;
 }
@@ -174,9 +177,10 @@ void ExpiringFile::on_found(Bytes file) {
   const auto doubted = doubted_in(records_, file);
   visit(file, [&](Record record) {
     record.dated = false;
-    if (records_.is_in_own_name(record) && !doubted.contains(record.name.subject)) records_.give(record);
+    if (!records_.is_in_own_name(record)) return;
+    doubted.contains(record.name.subject) ? records_.hear(record) : records_.give(record);
   });
-  load(file);
+  load(file, true);
 }
 
 // A file only grows, so the next start would find it there again.
@@ -184,9 +188,12 @@ void ExpiringFile::on_dropped(const Name& name) { replace_ |= name.kind == Kind:
 
 void ExpiringFile::on_record(const Record& record) {
   if (!record.expires() || loading_ || replace_) return;
+  // The steps of one phone's merge are kept together.
+  if (fresh_.size() >= kMostFresh &&
+      (fresh_.back().name.subject != record.name.subject || fresh_.size() == 2 * kMostFresh))
+    pack_fresh();
   fresh_.push_back(record);
   unsaved_.push_back(mix(record.name.subject));
-  if (fresh_.size() == kMostFresh) pack_fresh();
 }
 
 void ExpiringFile::on_relied_on(const Name& name) {
@@ -199,7 +206,11 @@ size_t ExpiringFile::needed_bytes() const {
 
 // The file is replaced once half of it is outdated. That also bounds what waits for a disk that has failed.
 void ExpiringFile::pack_fresh() {
+  // Only a name's last form is written. A start may not know the clocks by which an earlier one was ranked.
+  std::ranges::reverse(fresh_);
   std::ranges::stable_sort(fresh_, {}, &Record::name);
+  const auto same_name = [](const Record& one, const Record& other) { return one.name == other.name; };
+  fresh_.erase(std::unique(fresh_.begin(), fresh_.end(), same_name), fresh_.end());
   Entries entries(unwritten_, records_.clock());
   for (const Record& record : std::exchange(fresh_, {})) entries.add(record);
   entries.finish();

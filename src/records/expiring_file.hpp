@@ -36,7 +36,7 @@ class ExpiringFile final : RecordSet::Watcher {
   void on_record(const Record& record) override;
   void on_dropped(const Name& name) override;
   void on_relied_on(const Name& name) override;
-  void load(Bytes file);
+  void load(Bytes file, bool found);
   bool may_write() const;
   size_t needed_bytes() const;
   void pack_fresh();

@@ -42,6 +42,18 @@ std::optional<Record> OwnOrders::in_own_name(uint64_t phone) const {
   return std::nullopt;
 }
 
+// An order from before a lost disk may be its own, and to deny that would bring back what it overruled. In
+// doubt the phone is not admitted, unless a disk brings that very order.
+Record OwnOrders::word_against(const Record& order) const {
+  if (std::optional<Record> held = in_own_name(order.name.subject)) return *std::move(held);
+  AdmissionOrder ending(order);
+  const Duration uptime = records_.context().now - records_.context().started;
+  if (!began_empty_ || !ending.stamped() || records_.order_clock().age_of(ending.stamp()) <= uptime)
+    return denial(order.name.subject, records_.givers().own());
+  ending.until = 0;
+  return ending.put_together();
+}
+
 void OwnOrders::put_aside(const Record& word, Second ends) {
   records_.merge(renamed(word, aside(word.name.subject), std::max(word.ends, ends)));
 }
@@ -50,7 +62,7 @@ bool OwnOrders::hear(const Record& order) {
   const uint64_t phone = order.name.subject;
   if (records_.givers().is_marked(order)) give_again(phone);
   if (records_.find(aside(phone))) return records_.merge(order);
-  const Record word = in_own_name(phone).value_or(denial(phone, records_.givers().own()));
+  const Record word = word_against(order);
   if (!records_.has_room(renamed(word, aside(phone), UINT32_MAX), {}) || !records_.merge(order)) return false;
   put_aside(word, in_own_name(phone).value_or(order).ends);
   return true;

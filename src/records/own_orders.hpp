@@ -24,6 +24,7 @@ class OwnOrders {
   void withdraw_denial(uint64_t phone);
   // The set has taken one in this router's name, from anywhere.
   void on_kept(const Record& order);
+  void note_empty_disk() { began_empty_ = true; }
   void look_at_all() { unchecked_ = Name{Kind::admission}; }
   // Gives a few again.
   void poll();
@@ -31,11 +32,13 @@ class OwnOrders {
  private:
   Name aside(uint64_t phone) const;
   std::optional<Record> in_own_name(uint64_t phone) const;
+  Record word_against(const Record& order) const;
   void put_aside(const Record& word, Second ends);
   void give_again(uint64_t phone);
 
   RecordSet& records_;
   std::optional<Name> unchecked_;  // from here on, an order in its name may lack the mark
+  bool began_empty_ = false;
 };
 
 }  // namespace tidemesh::records

@@ -153,6 +153,7 @@ void RecordSet::rely_on(const Name& name) {
 
 bool RecordSet::beats(const Record& record, const std::optional<Record>& old) const {
   if (!old) return true;
+  if (record.is_private()) return AdmissionOrder(*old).is_below(AdmissionOrder(record));
   if (record.void_from.has_value() != old->void_from.has_value()) return record.void_from.has_value();
   // A record that is signed anew keeps its version, and so its place among the others.
   const std::optional<PublicKey>& signer = context_.settings.operator_key;

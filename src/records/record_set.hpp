@@ -98,6 +98,8 @@ class RecordSet {
   bool is_news(const Record& record) const;
   // For an order of admission that this router gives, or whose disk has come late.
   bool give(const Record& order);
+  // It cannot know which orders it gave before its start.
+  void note_empty_disk() { own_orders_.note_empty_disk(); }
   bool is_in_own_name(const Record& record) const;
   // From a disk. False if the bytes are malformed; the records before the fault are taken.
   bool merge(Bytes packed);

@@ -218,6 +218,94 @@ TEST_F(UnderAMembersId, ALaterOrderFromAnEmptyDiskBeatsTheMembersMarkedOne) {
   }
 }
 
+TEST_F(UnderAMembersId, OfTwoOrdersInOneSecondTheLaterIsGivenAgain) {
+  constexpr int kPhones = 128;
+  for (int number = 0; number < kPhones; ++number) {
+    admit(portal->set, visitor(number), 1h);
+    meet();
+    forge(number, 200h + Seconds(number));
+    meet();
+    admit(portal->set, visitor(number), number % 2 == 0 ? 0s : 3h);
+    admit(portal->set, visitor(number), number % 2 == 0 ? 2h : 0s);
+  }
+  file->hurry();
+  meet();
+  restart_portal(disk);
+  send_key();
+  for (int number = 0; number < kPhones; ++number)
+    EXPECT_EQ(minutes_left(desk->set, number), number % 2 == 0 ? 120 : 0) << number;
+}
+
+TEST_F(UnderAMembersId, NoRevocationRevivesWhatTheMemberEndedBeforeItLostItsDisk) {
+  for (const int number : {1, 2}) admit(portal->set, visitor(number), 700h);
+  admit(desk->set, visitor(3), 700h);
+  admit(portal->set, visitor(4), 2h);
+  meet();
+  const Buffer backup = disk;
+  for (const int number : {1, 3}) admit(portal->set, visitor(number), 0s);
+  admit(portal->set, visitor(2), 1h);
+  meet();
+  desk->run(1s);
+  restart_portal({});
+  portal->set.hear_clock(desk->set.clock(), desk->set.stamp());
+  meet();
+  file->on_found(backup);
+  send_key();
+  for (const int number : {1, 2, 3})
+    EXPECT_LE(minutes_left(desk->set, number), number == 2 ? 60 : 0) << number;
+  EXPECT_EQ(minutes_left(desk->set, 4), 120);
+}
+
+TEST_F(UnderAMembersId, ABackupBringsBackNoWordThatTheMemberHasSinceReplaced) {
+  admit(portal->set, visitor(1), 100h);
+  meet();
+  forge(1, 200h);
+  meet();
+  const Buffer backup = disk;
+  send_key();
+  admit(portal->set, visitor(1), 0s);
+  meet();
+  file->on_found(backup);
+  send_key(3);
+  EXPECT_EQ(minutes_left(desk->set, 1), 0);
+}
+
+TEST_F(UnderAMembersId, AStartRanksNoOrdersAnewThatWereRankedBeforeIt) {
+  send_key();
+  constexpr int kPhones = 300;
+  const auto lamp = router(3);
+  lamp->context.settings.keys = desk->context.settings.keys;
+  lamp->hear(*desk);
+  ExpiringFile lamps_file(lamp->set, {});
+  // The two sides have eras of their own, and the lamppost has met both clocks.
+  lamp->set.hear_clock(1s, {50h, 7});
+  lamp->set.hear_clock(1s, {50h, 8});
+  for (int number = kPhones; number < 10 * kPhones; ++number) admit(lamp->set, visitor(number), 1h);
+  Buffer lamps_disk;
+  carry_out(lamps_file.next_write().value(), lamps_disk);  // the next is appended
+  const auto hear = [&](int number, uint32_t giver, records::Stamp stamp, records::Second until,
+                        bool marked) {
+    AdmissionOrder order({.name = records::admission_of(visitor(number)), .ends = 90'000});
+    order.set_time(stamp.time);
+    order.era = stamp.era;
+    order.giver = giver;
+    order.until = until;
+    order.mark = marked ? lamp->set.givers().mark() : 0;
+    lamp->set.hear(order.put_together());
+  };
+  for (int number = 0; number < kPhones; ++number) hear(number, kDesk, {49h, 7}, 0, true);
+  carry_out(lamps_file.next_write().value(), lamps_disk);
+  for (int number = 0; number < kPhones; ++number) {
+    for (const bool marked : {false, true}) hear(number, kPortal, {49h + 10s, 8}, 80'000, marked);
+  }
+  const auto rebooted = router(3);
+  rebooted->context.settings.keys = desk->context.settings.keys;
+  load_notices_file(rebooted->set, notices_file(lamp->set));
+  carry_out(lamps_file.next_write().value(), lamps_disk);
+  const ExpiringFile loaded(rebooted->set, lamps_disk);
+  EXPECT_EQ(rebooted->set.sum(), lamp->set.sum());
+}
+
 // That release knows no marks, and keeps what was put aside as a record of an unknown kind.
 struct AfterAStepBack : UnderAMembersId {
   void give_by_the_older_release(uint64_t number, Seconds length, bool rewrites) {
