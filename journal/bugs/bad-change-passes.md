@@ -21,4 +21,4 @@
 **Cost.** `set` takes one or two more waves. A border whose provider is down takes no value for its uplink until a minute after that is back, and goes back from an update that changes one.
 An update whose program alone breaks an uplink that is down still passes.
 
-**Tests.** `SettingTrialsTest.*`, and eight in `test_set.py`, such as `test_an_update_that_does_not_fit_what_was_set_stops_at_its_first_router`.
+**Tests.** `SettingTrialsTest.*`, and nine in `test_set.py`, such as `test_an_update_that_does_not_fit_what_was_set_stops_at_its_first_router`.

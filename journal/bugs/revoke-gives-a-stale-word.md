@@ -12,3 +12,5 @@
 **Cost.** In doubt, the phone is not admitted. So if a member's disk is lost or late, what a thief did to a phone under its id while it was off leaves that phone to click again.
 
 **Left, by reading.** A router that comes back with an *old* disk, or restarts before it has caught up, cannot tell its own later ending from a thief's. The next `revoke` gives its older order again.
+
+The tester's four tests on real daemons are in `test_orders_after_revoke.py`.

@@ -143,6 +143,18 @@ def test_a_value_is_in_force_during_its_trial_though_another_does_not_fit(net: N
     assert "nat" not in saved(border)
 
 
+@pytest.mark.long
+def test_a_value_that_failed_does_not_take_a_later_one_with_it(net: Network, desk: Desk) -> None:
+    border = add_border(net, add_internet(net), operator_key=desk.key)
+    net.link(border, net.node("nobody"))
+    net.start(border)
+    wait_for_state(border)
+    order(desk, border, "nat=false")
+    border.daemon.wait_for_output("has undone nat=false", 60)
+    order(desk, border, "link_kbps=5000")
+    wait_for("its trial to pass", lambda: "link_kbps=5000" in saved(border), 35)
+
+
 def test_stage_refuses_a_change_that_does_not_fit_what_was_set(net: Network, desk: Desk) -> None:
     router = net.router("router", operator_key=desk.key, pool=SMALL)
     net.link(router, net.node("nobody"))
