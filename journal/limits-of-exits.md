@@ -64,3 +64,5 @@ A second reader (a model) accepts these two for 0.6's exits.
 
 That reader refused two more. A listener that is never told has no twin that asks for the opposite, and a note on disk could mend it.
 And when a call goes back to a border whose one answer never came, the phone's router could have known that. The promise asks for that return, though, so it stays.
+
+0.7 [takes the other side](a-borders-word.md#the-wait) of the first: the connection has its whole wait.

@@ -15,6 +15,8 @@ constexpr Duration kMoment = 400ms;
 constexpr uint32_t kMostSyns = 5;
 // For a datagram flow whose exit works again.
 constexpr Duration kTimeToGoBack = 5s;
+// For which a border that has no daemon is trusted, less the time to be sure.
+constexpr Duration kLongestWithoutDaemon = 29s;
 constexpr Duration kLifeOfQuietFlow = 3min;
 
 // Judges one connection, from its events in order.
@@ -117,6 +119,30 @@ class Life {
            met_a_clone(event.t);
   }
 
+  // From `t` to `until`, nothing stands between the phone and its exit but daemons that have lately stopped.
+  // Their kernels forward, but follow no other change.
+  bool kernels_carry(Duration t, Duration until) const {
+    Duration worked = t - kLook;
+    while (worked > until - kLongestWithoutDaemon && !works(worked)) worked -= kLook;
+    if (!works(worked)) return false;
+    const Duration from = worked - timeline_.merge_limit(worked);
+    const auto is_harmless = [&](const Step& step) {
+      if (step.t <= from || step.t > until || step.verb == Verb::pause || step.verb == Verb::resume)
+        return true;
+      if (step.verb == Verb::kill) return inquiry_.record.graceful && (step.clean || !step.power);
+      if (step.verb == Verb::start) {
+        return std::ranges::all_of(step.routers, [&](RouterIndex router) {
+          return timeline_.spell_at(router, from) != nullptr && step.disk == Disk::kept;
+        });
+      }
+      if (step.phone == opening_->phone && step.to != kNone) return timeline_.settled(step.to, from, step.t);
+      return step.phone != kNone;
+    };
+    return timeline_.together(exit(), place(until), from, from) &&
+           timeline_.together(exit(), place(from), from, from) &&
+           std::ranges::all_of(inquiry_.scenario.steps, is_harmless);
+  }
+
   // A datagram flow may move while its exit is out of reach, and must then go back.
   void on_stray(const ConnectionEvent& event) {
     waiting_since_ = event.t;
@@ -124,8 +150,9 @@ class Life {
     const Duration heard = event.t - event.silence - timeline_.reach_limit(event.t - event.silence);
     // A router that was apart from the exit may not have heard of the merge when the phone comes.
     const auto usable = [&](Duration t) {
-      return works(t) && timeline_.together(exit(), place(event.t), t - kLook, t) &&
-             !timeline_.silent_between(exit(), place(t), t);
+      return (works(t) && timeline_.together(exit(), place(event.t), t - kLook, t) &&
+              !timeline_.silent_between(exit(), place(t), t)) ||
+             kernels_carry(t, event.t);
     };
     while (worked >= heard && usable(worked)) worked -= kLook;
     const bool was_lost = worked >= heard;

@@ -35,6 +35,11 @@ void Border::review() {
   // An unlisted border's route would be ignored, so it passes on a listed one's instead.
   const bool offers = admitted_ && context_.may_be_border(context_.id.hardware());
   Entry own{.upstream = offers ? *checked_ : Upstreams(), .preference = context_.settings.uplink_preference};
+  // A provider that was silent is so until it works, or each sign of life would draw its flows back.
+  if (const Entry* last = borders_.find(context_.id.hardware())) {
+    own.upstream.v4_silent |= last->upstream.v4_silent && own.upstream.v4 != Upstream::working;
+    own.upstream.v6_silent |= last->upstream.v6_silent && own.upstream.v6 != Upstream::working;
+  }
   if (prefix_elsewhere_) own.upstream.v6 = Upstream::down;
   standings_.publish(own.upstream, own.preference, networks_);
   announce(true, own);

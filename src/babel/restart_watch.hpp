@@ -14,6 +14,8 @@ class RestartWatch {
   // Covers a service manager's delay and a slow processor's start. Until then packets for a dead router waste
   // air.
   static constexpr Duration kRestartTime = 10s;
+  // That counts from when its kernel was last heard, so long as flows wait for an exit beyond it.
+  static constexpr Duration kLongestAbsence = 35s;
 
   RestartWatch(Context& context, std::function<void(NeighbourId)> on_gone)
       : context_(context), on_gone_(std::move(on_gone)) {}
@@ -41,6 +43,7 @@ class RestartWatch {
     }
     Slot& slot = slots_[neighbour];
     slot.id = id;
+    slot.at = at;
     slot.absent = false;
     slot.wait.cancel();
     context_.host.forwarding().preserve_link(number_of(neighbour), {id, at});
@@ -48,16 +51,25 @@ class RestartWatch {
 
   void on_down(NeighbourId neighbour) {
     slots_.at(neighbour).absent = true;
-    context_.after(slots_.at(neighbour).wait, kRestartTime, [this, neighbour] { give_up(neighbour); });
+    await(neighbour, context_.now + kRestartTime, context_.now + kLongestAbsence);
   }
 
  private:
   struct Slot {
     RouterId id;
+    NextHop at;
     bool absent = false;
     std::optional<NextHop> inherited;
     Timer wait;
   };
+
+  void await(NeighbourId neighbour, Time until, Time latest) {
+    slots_.at(neighbour).wait.set(context_.timers, until, [this, neighbour, latest] {
+      const std::optional<Time> heard = context_.host.forwarding().heard(slots_.at(neighbour).at);
+      const Time next = heard ? std::min(*heard + kRestartTime, latest) : context_.now;
+      next > context_.now ? await(neighbour, next, latest) : give_up(neighbour);
+    });
+  }
 
   void give_up(NeighbourId neighbour) {
     slots_.at(neighbour).absent = false;

@@ -16,6 +16,9 @@ namespace tidemesh {
 // A border's name, which outlasts its restarts: RouterId::hardware().
 using ExitId = uint32_t;
 
+// For which a flow is owed its exit: the 30 s that are promised, and the time to hear that it is back.
+inline constexpr Duration kWaitForExit = 34s;
+
 // The borders among which the kernel seeks a flow's exit. With none, packets follow the default route.
 // NOLINTNEXTLINE(bugprone-exception-escape): moving a static vector to one of its own type cannot overflow
 struct Stops {
@@ -39,6 +42,8 @@ struct ExitOutlook {
   bool translated = false;                           // by some border, in IPv4
   std::array<std::optional<ExitId>, 2> next_border;  // by id, after this router
   Time lost_at;                                      // when a border last ceased to be fit for new flows
+  std::array<bool, 2> sound{};                       // this router is a border whose provider is not lost
+  bool translates = true;                            // this router, in IPv4
 };
 
 // As bpf::fingerprint_of makes it.

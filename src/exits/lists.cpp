@@ -13,8 +13,8 @@ using table::ExitList;
 constexpr Duration kSpread = 5s;
 // And a merge has, after which the borders have said what the list lacks.
 constexpr Duration kMerge = 10s;
-// For which a flow is owed its exit.
-constexpr Duration kLongestSplit = 35s;
+// A chore may come a second after the wait.
+constexpr Duration kLongestSplit = kWaitForExit + 1s;
 // Daemons that restart together are ready within so long of each other.
 constexpr Duration kStagger = 3s;
 constexpr Duration kLongestBetweenAsks = 2min;
@@ -23,12 +23,6 @@ constexpr Duration kChoreEvery = 1s;
 constexpr uint32_t kLeastWalk = 96;
 // The other places are kept for borders that faults make necessary.
 constexpr size_t kMostByChoice = 3;
-
-bool contains(const Stops& stops, ExitId exit) { return std::ranges::count(stops.borders, exit) != 0; }
-
-void add_stop(Stops& stops, ExitId exit) {
-  if (stops.borders.size() < Stops::kMost && !contains(stops, exit)) stops.borders.push_back(exit);
-}
 
 }  // namespace
 
@@ -72,7 +66,7 @@ std::vector<ExitId> Lists::borders_of(const Listed& listed) const {
   return named;
 }
 
-bool Lists::is_live(const Listed& listed) {
+bool Lists::is_live(const Listed& listed) const {
   return listed.name == ExitList::kEvery || std::ranges::any_of(borders_of(listed), [&](ExitId exit) {
            return outlook_.live(exit, true) || outlook_.live(exit, false);
          });
@@ -89,9 +83,6 @@ void Lists::on_arrived(Ipv4 address, Mac phone, bool newcomer) {
         now < context_.started + kLongestSplit)
       guest.list.push_back(listed);
   }
-  const auto is_known = [&](const Listed& listed) { return !borders_of(listed).empty(); };
-  guest.after_blackout =
-      rebooted_ && table_.standing(phone, address).own && std::ranges::all_of(guest.list, is_known);
   // Locations do not outlast a restart of every router in reach, and 0.5.1 has no lists at all.
   if (const auto served = served_before_.extract(address)) {
     for (const ExitId exit : served.mapped().value_or(std::vector<ExitId>{})) add(guest, exit, true);
@@ -107,7 +98,7 @@ void Lists::on_arrived(Ipv4 address, Mac phone, bool newcomer) {
 
 // Its last router may have had to use a border before it could list it, if it lost the listed ones. Or the
 // phone has been beyond a split, by a border that is back.
-Lists::Doubt Lists::doubt_about(Guest& guest, const table::Location& last) const {
+Lists::Doubt Lists::doubt_about(const Guest& guest, const table::Location& last) const {
   const Time lately = context_.now - kMerge;
   const auto has_changed = [&](const Listed& listed) {
     return std::ranges::any_of(borders_of(listed),
@@ -176,7 +167,7 @@ bool Lists::add(Guest& guest, ExitId exit, bool needed) {
 
 // The nearest fit border that the phone's next router would know of. A datagram flow that began by any other
 // would begin again there.
-std::optional<ExitId> Lists::known_home(Guest& guest, bool v4) const {
+std::optional<ExitId> Lists::known_home(const Guest& guest, bool v4) const {
   std::optional<ExitId> home;
   const auto distance = [&](ExitId exit) {
     return std::pair(exit != borders_.best(v4), mesh_.metric(borders_.find(exit)->anchor.value()));
@@ -190,92 +181,60 @@ std::optional<ExitId> Lists::known_home(Guest& guest, bool v4) const {
   return home;
 }
 
-Stops Lists::stops_for(Ipv4 address, Guest& guest, bool v4) {
-  Stops stops;
-  if (const std::optional<ExitId> best = borders_.best(v4)) {
-    const ExitId home = known_home(guest, v4).value_or(*best);
-    add(guest, home, true);
-    add_stop(stops, home);
-    // A connection whose exit is not listed only waits until that says so.
-    const ExitId drawn = balancer_.draw(address, v4).value_or(*best);
-    stops.opens = add(guest, drawn, false) ? drawn : home;
-    add_stop(stops, *stops.opens);
-  }
-  std::vector<ExitId> unattended;
-  for (const Listed& listed : guest.list) {
-    for (const ExitId exit : borders_of(listed)) {
-      if (outlook_.live(exit, v4)) {
-        borders_.serves(exit, v4) ? add_stop(stops, exit) : unattended.push_back(exit);
-      }
-      // A hint for one that was silent as the phone came is from an earlier visit, and its flow has moved.
-      if (const Time until = outlook_.awaited_until(exit, v4);
-          until > context_.now && outlook_.silent_since(exit) > guest.came) {
-        if (stops.awaited.size() < Stops::kMost) stops.awaited.push_back(exit);
-        guest.replan_at = std::min(guest.replan_at, until);
-      }
-    }
-  }
-  if (find(guest, ExitList::kEvery) != nullptr && outlook_.border_after({}, v4)) {
-    stops.borders.resize(1);
-    unattended.resize(std::min(unattended.size(), Stops::kMost - 3));
-    for (const ExitId exit : unattended) add_stop(stops, exit);
-    stops.borders.push_back(outlook_.border_after({}, v4).value());
-    stops.onward = true;
-    return stops;
-  }
-  // Their routes may be out of date, and probes have tried only the way from the best border and back.
-  const auto pass_best = [&](size_t still_to_come) {
-    const std::optional<ExitId> best = borders_.best(v4);
-    if (best && stops.borders.back() != best && stops.borders.size() + still_to_come < Stops::kMost)
-      stops.borders.push_back(*best);
-  };
-  const bool by_best = !unattended.empty() && stops.borders.size() > 1;
-  // With room for only one more call at the best border, they follow its own stop, and the rest come last.
-  std::vector<ExitId> put_off;
-  if (const auto best = std::ranges::find(stops.borders, borders_.best(v4));
-      by_best && best != stops.borders.end() &&
-      stops.borders.size() + unattended.size() + 1 == Stops::kMost) {
-    put_off.assign(best + 1, stops.borders.end());
-    stops.borders.erase(best + 1, stops.borders.end());
-  }
-  if (by_best) pass_best(unattended.size());
-  for (const ExitId exit : unattended) add_stop(stops, exit);
-  if (by_best) pass_best(0);
-  for (const ExitId exit : put_off) add_stop(stops, exit);
-  // A tour to one that is still starting is lost, so a flow that no other has waits.
-  std::vector<ExitId> starting;
-  if (guest.blind_until > context_.now && outlook_.translated(v4) && !outlook_.alone()) {
-    for (const auto& [exit, saved] : borders_.remembered()) {
-      if (!outlook_.keeps_flows(exit, v4)) starting.push_back(exit);
-    }
-  }
-  if (stops.borders.empty() && !starting.empty()) add_stop(stops, starting.front());
-  if (stops.borders.empty()) return stops;
-  stops.opens = stops.opens.value_or(stops.borders.front());
-  stops.listed = stops.borders.size();
-  stops.alone = outlook_.alone() && stops.borders.size() == 1;
-  // After a far roam, a tour by the near border would cross the district three times in place of once.
-  if (stops.listed == 2 && stops.opens == stops.borders.back() && guest.doubt.until <= context_.now) {
-    const Listed* near = find(guest, ExitList::name_of(*stops.opens));
-    if (near != nullptr && near->only_opens && near->spread_at > context_.now) {
-      stops.borders.pop_back();
-      stops.listed = 1;
-    }
-  }
-  if (starting.empty() && (guest.doubt.until <= context_.now || !unattended.empty())) return stops;
+// Lists the borders that are to take its new flows.
+Lists::Choice Lists::choose(Ipv4 address, Guest& guest, bool v4) {
+  const std::optional<ExitId> best = outlook_.best(v4);
+  if (!best) return {};
+  const ExitId home = known_home(guest, v4).value_or(*best);
+  add(guest, home, true);
+  // A connection whose exit is not listed only waits until that says so.
+  const ExitId drawn = best == borders_.best(v4) ? balancer_.draw(address, v4).value_or(*best) : *best;
+  return {home, add(guest, drawn, false) ? drawn : home};
+}
+
+// The nearest first.
+std::vector<ExitId> Lists::may_be_missing(const Doubt& doubt, bool v4) const {
   std::vector<std::pair<uint32_t, ExitId>> nearest;
   for (const mesh::Borders::Entry& entry : borders_.all()) {
     if (outlook_.keeps_flows(entry.exit, v4))
       nearest.emplace_back(mesh_.metric(entry.anchor.value()), entry.exit);
   }
   std::ranges::sort(nearest);
+  std::vector<ExitId> missing;
   for (const auto& [metric, exit] : nearest) {
-    if (metric - nearest.front().first <= guest.doubt.further &&
-        outlook_.changed_at(exit) >= guest.doubt.changed_since)
-      add_stop(stops, exit);
+    if (metric - nearest.front().first <= doubt.further && outlook_.changed_at(exit) >= doubt.changed_since)
+      missing.push_back(exit);
   }
-  for (const ExitId exit : starting) add_stop(stops, exit);
-  return stops;
+  return missing;
+}
+
+Prospect Lists::prospect_of(const Guest& guest, Choice choice, bool v4) const {
+  const Time now = context_.now;
+  const bool in_doubt = guest.doubt.until > now;
+  Prospect prospect{.home = choice.home,
+                    .opens = choice.opens,
+                    .relay = outlook_.relay(v4),
+                    .lowest = outlook_.border_after({}, v4),
+                    .alone = outlook_.alone()};
+  for (const Listed& listed : guest.list) {
+    prospect.lists_every_border |= listed.name == ExitList::kEvery;
+    for (const ExitId exit : borders_of(listed)) {
+      if (outlook_.live(exit, v4))
+        (outlook_.keeps_flows(exit, v4) ? prospect.attended : prospect.unattended).push_back(exit);
+      // A hint for one that was silent as the phone came is from an earlier visit, and its flow has moved.
+      if (outlook_.awaited_until(exit, v4) > now && outlook_.silent_since(exit) > guest.came)
+        prospect.awaited.push_back(exit);
+      if (exit == choice.opens)
+        prospect.opens_has_no_datagrams = listed.only_opens && listed.spread_at > now && !in_doubt;
+    }
+  }
+  if (guest.blind_until > now && outlook_.translated(v4) && !outlook_.alone()) {
+    for (const auto& [exit, saved] : borders_.remembered()) {
+      if (!outlook_.keeps_flows(exit, v4)) prospect.starting.push_back(exit);
+    }
+  }
+  if (in_doubt || !prospect.starting.empty()) prospect.unlisted = may_be_missing(guest.doubt, v4);
+  return prospect;
 }
 
 void Lists::replan(Ipv4 address, Guest& guest) {
@@ -283,7 +242,7 @@ void Lists::replan(Ipv4 address, Guest& guest) {
   ExitPlan plan;
   guest.replan_at = kNever;
   // With no border in sight, its packets may have left by a default route's trail.
-  const bool unsteered = !borders_.best(true) && !borders_.best(false);
+  const bool unsteered = !outlook_.best(true) && !outlook_.best(false);
   if (std::exchange(guest.unsteered, unsteered) && !unsteered && guest.doubt.until <= now)
     guest.doubt = {.until = now + kSpread, .further = 2 * kLeastWalk};
   // A border that it stands for would have said so again by now.
@@ -291,10 +250,18 @@ void Lists::replan(Ipv4 address, Guest& guest) {
     guest.replan_at = every->chosen + kLongestSplit;
     if (guest.replan_at <= now) guest.list.erase(guest.list.begin() + (every - guest.list.data()));
   }
+  const bool has_ipv6 = context_.settings.pool.ipv6.has_value();
+  const Choice in_ipv4 = choose(address, guest, true);
+  const Choice in_ipv6 = has_ipv6 ? choose(address, guest, false) : Choice{};
   for (const bool v4 : {true, false}) {
-    if (!v4 && !context_.settings.pool.ipv6) continue;
+    if (!v4 && !has_ipv6) continue;
+    const Prospect prospect = prospect_of(guest, v4 ? in_ipv4 : in_ipv6, v4);
+    for (const ExitId exit : prospect.attended) outlook_.watch(exit);
+    for (const ExitId exit : prospect.unattended) outlook_.watch(exit);
+    for (const ExitId exit : prospect.awaited)
+      guest.replan_at = std::min(guest.replan_at, outlook_.awaited_until(exit, v4));
     const Stops& last = guest.plan.at(v4 ? 1 : 0);
-    Stops& stops = plan.at(v4 ? 1 : 0) = stops_for(address, guest, v4);
+    Stops& stops = plan.at(v4 ? 1 : 0) = plan_tour(prospect);
     // A border that is new among the listed stops may have a flow that has moved.
     const auto was_listed = [&](ExitId exit) {
       return std::ranges::count(std::span(last.borders.data(), std::min(last.listed, last.borders.size())),

@@ -6,6 +6,7 @@
 #include "exits/balancer.hpp"
 #include "exits/messages.hpp"
 #include "exits/outlook.hpp"
+#include "exits/tour_plan.hpp"
 #include "table/table.hpp"
 
 namespace tidemesh::exits {
@@ -24,8 +25,6 @@ class Lists {
   void on_arrived(Ipv4 address, Mac phone, bool newcomer);
   // Before the arrivals of the phones that the last daemon delivered to.
   void on_restarted(const Preserved& last);
-  // This daemon has started afresh, in a district that its disk remembers.
-  void on_rebooted() { rebooted_ = true; }
   void on_withdrawn(Ipv4 address);
   // For a location that is about to be published.
   table::ExitList publish(Ipv4 address);
@@ -37,7 +36,6 @@ class Lists {
 
   bool hosts(Ipv4 address) const { return guests_.contains(address); }
   std::optional<Mac> phone_at(Ipv4 address) const;
-  bool came_through_blackout(Ipv4 hosted) const { return guests_.at(hosted).after_blackout; }
   // Null unless it is hosted.
   const ExitPlan* plan_of(Ipv4 address) const;
 
@@ -67,7 +65,6 @@ class Lists {
   // NOLINTNEXTLINE(bugprone-exception-escape): as for Stops
   struct Guest {
     Mac phone;
-    bool after_blackout = false;
     bool unsteered = false;  // no border was in reach at its last plan
     boost::container::static_vector<Listed, table::ExitList::kMost> list;
     Time came = Time::min();
@@ -79,13 +76,21 @@ class Lists {
     ExitPlan plan;
   };
 
+  // As in Prospect.
+  struct Choice {
+    std::optional<ExitId> home;
+    std::optional<ExitId> opens;
+  };
+
   static Listed* find(Guest& guest, Name name);
   std::vector<ExitId> borders_of(const Listed& listed) const;
-  bool is_live(const Listed& listed);
+  bool is_live(const Listed& listed) const;
   bool add(Guest& guest, ExitId exit, bool needed);
-  std::optional<ExitId> known_home(Guest& guest, bool v4) const;
-  Doubt doubt_about(Guest& guest, const table::Location& last) const;
-  Stops stops_for(Ipv4 address, Guest& guest, bool v4);
+  std::optional<ExitId> known_home(const Guest& guest, bool v4) const;
+  Doubt doubt_about(const Guest& guest, const table::Location& last) const;
+  Choice choose(Ipv4 address, Guest& guest, bool v4);
+  std::vector<ExitId> may_be_missing(const Doubt& doubt, bool v4) const;
+  Prospect prospect_of(const Guest& guest, Choice choice, bool v4) const;
   void replan(Ipv4 address, Guest& guest);
   // Gives whether any phone lists one of them.
   bool replan_for(const Outlook::Changed& changed);
@@ -102,7 +107,6 @@ class Lists {
   // With the borders that the last daemon toured, if that is known. Until the next chore.
   std::map<Ipv4, std::optional<std::vector<ExitId>>> served_before_;
   uint64_t arrivals_ = 0;
-  bool rebooted_ = false;
   Time chore_at_;
 };
 

@@ -20,15 +20,10 @@ Outlook::Outlook(Context& context, mesh::Borders& borders)
   borders.watch([this] { on_borders_changed(); });
 }
 
-bool Outlook::live(ExitId exit, bool v4) {
+bool Outlook::live(ExitId exit, bool v4) const {
   const auto found = known_.find(exit);
-  if (found == known_.end()) return false;
-  Known& known = found->second;
-  if (borders_.serves(exit, v4)) {
-    // Its routes may be about to go, and new flows would then wait for the probes' verdict.
-    if (known.sought && known.probing.due() == kNever) probe_after(exit, 0s);
-    return keeps_flows(exit, v4);
-  }
+  if (found == known_.end() || borders_.find(exit) == nullptr) return false;
+  if (borders_.serves(exit, v4)) return keeps_flows(exit, v4);
   // Its kernel cannot tell that its provider has died, and an untranslated flow loses nothing by moving.
   const std::optional<ExitId> other = borders_.best(v4);
   if (!translated(v4) && other && borders_.find(*other)->upstream.of(v4) == Upstream::working) return false;
@@ -36,10 +31,23 @@ bool Outlook::live(ExitId exit, bool v4) {
   const Upstreams& said = borders_.find(exit)->upstream;
   const bool has_said_so =
       said.silent(v4) || (said.of(v4) == Upstream::down && said.best() != Upstream::down);
-  if (has_said_so || known.silent != kNever || known.stopped <= context_.now - kLongestWithoutDaemon)
-    return false;
-  if (known.probing.due() == kNever) probe_after(exit, 0s);
-  return true;
+  return !has_said_so && found->second.silent == kNever &&
+         found->second.stopped > context_.now - kLongestWithoutDaemon;
+}
+
+// The routes of one that is sought may be about to go, and new flows would then wait for the probes' verdict.
+void Outlook::watch(ExitId exit) {
+  const Known& known = known_.at(exit);
+  if ((known.sought || known.stopped != kNever) && known.probing.due() == kNever) probe_after(exit, 0s);
+}
+
+std::optional<ExitId> Outlook::relay(bool v4) const {
+  const std::optional<ExitId> best = borders_.best(v4);
+  return best && keeps_flows(*best, v4) ? best : std::nullopt;
+}
+
+bool Outlook::is_sound(ExitId exit, bool v4) const {
+  return keeps_flows(exit, v4) && !borders_.find(exit)->upstream.silent(v4);
 }
 
 Outlook::Fitness Outlook::fitness(ExitId exit, bool v4) const {
@@ -48,7 +56,7 @@ Outlook::Fitness Outlook::fitness(ExitId exit, bool v4) const {
                                                             : Fitness::none;
 }
 
-Time Outlook::awaited_until(ExitId exit, bool v4) {
+Time Outlook::awaited_until(ExitId exit, bool v4) const {
   const Time stopped = stopped_at(exit);
   const bool unexplained = stopped != kNever && (known_.at(exit).unexplained || live(exit, v4));
   // An untranslated flow loses nothing by moving.
@@ -61,10 +69,9 @@ std::optional<ExitId> Outlook::border_after(std::optional<ExitId> exit, bool v4)
   return found != known_.end() ? std::optional(found->first) : std::nullopt;
 }
 
-Time Outlook::whole_since(bool v4) const {
-  const auto fit = [&](const auto& each) { return each.second.fitness.at(v4 ? 1 : 0) != Fitness::none; };
-  const bool whole = !known_.empty() && borders_.absent().empty() && std::ranges::all_of(known_, fit);
-  return whole ? changed_at_ : kNever;
+bool Outlook::translates(ExitId exit) const {
+  const auto found = borders_.remembered().find(exit);
+  return found == borders_.remembered().end() || found->second.translates;
 }
 
 Time Outlook::forgot_at(ExitId exit) const {
@@ -81,13 +88,13 @@ void Outlook::probe(ExitId exit, Time due) {
   if (known.unanswered == kMostUnanswered || known.stopped <= context_.now - kLongestWithoutDaemon) {
     if (known.stopped == kNever) return;
     known.silent = std::min(known.silent, context_.now);
-    return on_change(std::vector{exit});
+    return judge({exit});
   }
   for (; due <= context_.now && known.unanswered < kMostUnanswered && !context_.restarting;
        due += kProbeEvery) {
     ++known.unanswered;
     // While it is only sought, the best border may be about to go too.
-    tables_.probe(exit, known.stopped != kNever ? borders_.best(true) : std::nullopt);
+    tables_.probe(exit, known.stopped != kNever ? relay(true) : std::nullopt);
   }
   probe_after(exit, kProbeEvery);
 }
@@ -105,7 +112,9 @@ void Outlook::poll() {
     found->second.unanswered = 0;
     // Later probes may fail only because the border that they go by has.
     found->second.unexplained = found->second.stopped != kNever;
-    if (std::exchange(found->second.silent, kNever) != kNever) on_change(std::vector{exit});
+    const bool was_silent = std::exchange(found->second.silent, kNever) != kNever;
+    const bool had_answered = std::exchange(found->second.answered, found->second.unexplained);
+    if (was_silent || had_answered != found->second.answered) judge({exit});
   }
   if (hail_revision_ != borders_.hail_revision()) follow_hails();
 }
@@ -124,13 +133,33 @@ void Outlook::follow_hails() {
   if (!newly_sought.empty()) on_change(std::move(newly_sought));
 }
 
-// A mere doubt moves no translated flow away, and brings none back. Any other loses nothing by leaving.
-Outlook::Fitness Outlook::fitness_of(const mesh::Borders::Entry& entry, bool v4, bool has_flows) const {
+// One that is starting would say so if its provider had been silent. It may never have had the IPv6 prefix.
+Outlook::Rank Outlook::rank_of(ExitId exit, bool v4) const {
+  mesh::Borders::Entry entry{.upstream = borders_.find(exit)->upstream,
+                             .preference = borders_.find(exit)->preference};
+  if (entry.upstream.best() == Upstream::down) entry.upstream = {Upstream::working, Upstream::doubtful};
+  return entry.rank(v4);
+}
+
+// A border keeps its rank without its daemon, and yields to any that works. Only the last choice is trusted
+// before its kernel has answered, or a split would have each lost border tried in turn.
+std::optional<ExitId> Outlook::choose(bool v4) const {
+  std::optional<ExitId> chosen = borders_.best(v4);
+  if (chosen && borders_.find(*chosen)->upstream.of(v4) == Upstream::working) return chosen;
+  for (const auto& [exit, known] : known_) {
+    if (borders_.serves(exit, v4) || !live(exit, v4) || (!known.answered && exit != best(v4))) continue;
+    if (!chosen || rank_of(exit, v4) > rank_of(*chosen, v4)) chosen = exit;
+  }
+  return chosen;
+}
+
+// A mere doubt moves no translated flow away. Any other loses nothing by leaving.
+Outlook::Fitness Outlook::fitness_of(const mesh::Borders::Entry& entry, bool v4) const {
   if (!borders_.serves(entry.exit, v4)) return Fitness::none;
-  const mesh::Borders::Entry& best = *borders_.find(borders_.best(v4).value_or(entry.exit));
-  if (entry.rank(v4) >= best.rank(v4)) return Fitness::new_flows;
-  const bool doubted = entry.upstream.of(v4) < best.upstream.of(v4);
-  return !doubted || (has_flows && translated(v4)) ? Fitness::old_flows : Fitness::none;
+  const Rank top = rank_of(best(v4).value_or(entry.exit), v4);
+  if (entry.rank(v4) >= top) return Fitness::new_flows;
+  const bool doubted = entry.upstream.of(v4) < std::get<Upstream>(top);
+  return doubted && (entry.upstream.silent(v4) || !translated(v4)) ? Fitness::none : Fitness::old_flows;
 }
 
 void Outlook::on_borders_changed() {
@@ -138,29 +167,22 @@ void Outlook::on_borders_changed() {
   const auto& remembered = borders_.remembered();
   translated_ = remembered.empty() ||
                 std::ranges::any_of(remembered, [](const auto& each) { return each.second.translates; });
-  const bool any_gone =
-      std::erase_if(known_, [&](const auto& each) { return borders_.find(each.first) == nullptr; }) > 0;
+  if (std::erase_if(known_, [&](const auto& each) { return borders_.find(each.first) == nullptr; }) > 0)
+    common_.reset();
   std::vector<ExitId> changed;
   for (const mesh::Borders::Entry& entry : borders_.all()) {
     const auto [place, is_new] = known_.try_emplace(entry.exit);
     Known& known = place->second;
-    const auto before = std::pair(known.fitness, known.serves);
-    known.serves = {borders_.serves(entry.exit, false), borders_.serves(entry.exit, true)};
-    for (const bool v4 : {false, true}) {
-      Fitness& fitness = known.fitness.at(v4 ? 1 : 0);
-      const Fitness last = std::exchange(fitness, fitness_of(entry, v4, is_new || fitness != Fitness::none));
-      if (fitness < last) lost_at_ = now;
-      if (fitness != last) changed_at_ = known.changed = now;
-    }
-    if (known.serves == std::array{false, false}) {
+    const std::array serves{borders_.serves(entry.exit, false), borders_.serves(entry.exit, true)};
+    if (serves == std::array{false, false}) {
       known.stopped = std::min({known.stopped, entry.lost, now});
       known.unexplained = known.unexplained || !entry.anchor;
     } else {
       known.stopped = known.silent = kNever;
-      known.unexplained = false;
+      known.unexplained = known.answered = false;
       if (!known.sought) known.end_probes();
     }
-    if (is_new || before != std::pair(known.fitness, known.serves) || known.entry != entry)
+    if (std::exchange(known.serves, serves) != serves || is_new || known.entry != entry)
       changed.push_back(entry.exit);
     const RouterId last = std::exchange(known.entry, entry).run;
     const uint16_t epoch = last == entry.run ? known.epoch : 0;
@@ -170,15 +192,29 @@ void Outlook::on_borders_changed() {
   }
   const auto unlisted = [&](ExitId exit) { return !known_.contains(exit); };
   several_ = known_.size() + std::ranges::count_if(borders_.absent(), unlisted) > 1;
+  judge(std::move(changed));
+}
+
+// By what the borders say now, and what their kernels answer.
+void Outlook::judge(std::vector<ExitId> changed) {
+  best_ = {choose(false), choose(true)};
+  for (auto& [exit, known] : known_) {
+    const std::array fitness{fitness_of(known.entry, false), fitness_of(known.entry, true)};
+    if (fitness[0] < known.fitness[0] || fitness[1] < known.fitness[1]) lost_at_ = context_.now;
+    if (std::exchange(known.fitness, fitness) == fitness) continue;
+    changed_at_ = known.changed = context_.now;
+    changed.push_back(exit);
+  }
   const ExitId own = context_.id.hardware();
-  tables_.set_outlook({{borders_.best(false).has_value(), borders_.best(true).has_value()},
+  tables_.set_outlook({{best(false).has_value(), best(true).has_value()},
                        several_,
                        translated_,
                        {border_after(own, false), border_after(own, true)},
-                       lost_at_});
-  const auto common = std::tuple(borders_.best(false), borders_.best(true), several_, translated_);
-  on_change(std::exchange(common_, common) != common || any_gone ? std::nullopt
-                                                                 : Changed(std::move(changed)));
+                       lost_at_,
+                       {is_sound(own, false), is_sound(own, true)},
+                       context_.settings.translates});
+  const Common common{best_, {borders_.best(false), borders_.best(true)}, several_, translated_};
+  on_change(std::exchange(common_, common) != common ? std::nullopt : Changed(std::move(changed)));
 }
 
 }  // namespace tidemesh::exits

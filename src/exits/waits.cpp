@@ -5,11 +5,7 @@
 namespace tidemesh::exits {
 namespace {
 
-// As promised, and that with the time to hear that a border has come back.
-constexpr Duration kOwed = 30s;
-constexpr Duration kPatience = 34s;
-// A border that is in reach has told the phone's router of its flows by then, even after a merge.
-constexpr Duration kTimeToClaim = 10s;
+constexpr Duration kPatience = kWaitForExit;
 constexpr Duration kTick = 500ms;
 // A phone's hints follow it once the roam's own messages are out of the way.
 constexpr Duration kHandAfter = 3s;
@@ -39,10 +35,10 @@ int64_t round_of(Duration waited) {
 
 bool is_after(uint32_t number, uint32_t other) { return static_cast<int32_t>(number - other) > 0; }
 
-// Whether the flow has waited on at this router, with no progress since the old one saw it.
+// Whether the old router's wait goes on here, since the flow has made no progress.
 bool continues(const Hint& here, const Hint& old) {
-  if (!here.waited || !old.waited) return false;
-  if (!here.ends || !old.ends) return old.idle - *here.waited < kShortestVisit;
+  if (!old.waited) return false;
+  if (!here.ends || !old.ends) return here.waited && old.idle - *here.waited < kShortestVisit;
   return here.ends->acknowledged == old.ends->acknowledged && !is_after(here.ends->sent, old.ends->sent + 1);
 }
 
@@ -115,27 +111,27 @@ bool Waits::is_hopeless(const Hint& hint) const {
          *hint.waited - *hint.refused >= kPatience;
 }
 
-// Every border that is known has denied it: to its tour, or by its silence.
-bool Waits::was_lost_in_blackout(const Hint& hint) const {
-  if (!hint.ends || hint.exit || !hint.refused || !lists_.came_through_blackout(hint.owner)) return false;
-  const bool v4 = hint.flow.v4();
-  const bool tours_all =
-      lists_.plan_of(hint.owner)->at(v4 ? 1 : 0).borders.size() >= outlook_.borders().all().size();
-  const Time refused_at = context_.now - *hint.refused;
-  return refused_at >= informed_at_ && context_.now - hint.waited.value() < context_.started + kOwed &&
-         outlook_.whole_since(v4) <= refused_at - (tours_all ? kTick : kTimeToClaim);
-}
-
-// The kernel refuses a segment whose exit its plan does not name, though that may work.
-bool Waits::is_only_unlisted(const Hint& hint) const {
-  const bool v4 = hint.flow.v4();
-  const Stops& stops = lists_.plan_of(hint.owner)->at(v4 ? 1 : 0);
-  return hint.confirmed && outlook_.keeps_flows(hint.exit.value(), v4) && hint.exit != stops.opens &&
-         std::ranges::count(stops.borders, hint.exit) == 0;
+// For a connection that has lost an exit with no NAT, in a district where the kernels cannot take that for
+// granted.
+std::optional<ExitId> Waits::heir_of(const Hint& hint) const {
+  if (!hint.ends || !hint.confirmed || !hint.exit || hint.ended || !outlook_.translated(hint.flow.v4()) ||
+      outlook_.translates(*hint.exit) || (outlook_.live(*hint.exit, true) && !hint.disowned))
+    return std::nullopt;
+  for (const ExitId exit : lists_.plan_of(hint.owner)->back().borders) {
+    if (outlook_.is_sound(exit, true) && !outlook_.translates(exit)) return exit;
+  }
+  return std::nullopt;
 }
 
 bool Waits::judge(Hint hint, Duration since_review) {
   if (hint.ends && hint.ends->closed()) return false;
+  if (const std::optional<ExitId> heir = heir_of(hint)) {
+    std::tie(hint.exit, hint.disowned) = std::pair(heir, false);
+    hint.waited = hint.refused = std::nullopt;
+    tables_.keep(hint);
+    tables_.prod(hint);
+    return false;
+  }
   const Time now = context_.now;
   const auto state = [&] {
     return std::tuple(hint.waited.has_value(), hint.refused.has_value(), hint.ended);
@@ -147,19 +143,16 @@ bool Waits::judge(Hint hint, Duration since_review) {
       hint.refused = hint.waited = hint.waited.value_or(0s);
     } else if (!outlook_.borders().serves(*hint.exit, hint.flow.v4())) {
       hint.waited = hint.waited.value_or(0s);
-    } else if (!hint.ended && (!hint.refused || is_only_unlisted(hint))) {
-      hint.waited = hint.refused = std::nullopt;
+    } else if (!hint.ended && !hint.refused && outlook_.is_sound(*hint.exit, hint.flow.v4())) {
+      hint.waited.reset();
     }
   }
   if (hint.refused) hint.waited = hint.waited.value_or(0s);
-  // It has hung for longer than any router has seen. That follows the phone, and no later fault undoes it.
-  const bool backdated = hint.waited < kPatience - kTimeToClaim && was_lost_in_blackout(hint);
-  if (backdated) hint.waited = hint.waited.value() + kPatience - kTimeToClaim;
   if (!hint.ended && (hint.disowned || is_hopeless(hint))) {
     hint.ended = true;
     context_.count("exits.flows_ended");
   }
-  const bool changed = backdated || state() != before;
+  const bool changed = state() != before;
   if (changed) tables_.keep(hint);
   if (!hint.waited || !hint.ends) return hint.waited.has_value();
   // Until then, a connection can do nothing but wait for an exit that translates it.
@@ -177,12 +170,17 @@ void Waits::on_message(RouterId from, const Hints& handed) {
     if (!context_.settings.pool.leasable(old.owner) || old.flow.tcp() != old.ends.has_value()) continue;
     std::optional<Hint> here = tables_.hint(old.owner, old.flow);
     if (here && continues(*here, old)) here->waited = std::max(here->waited, old.waited);
-    if (here && old.ends && old.confirmed && !here->confirmed && here->exit.value_or(*old.exit) == old.exit)
+    if (here && old.ends && old.confirmed && old.exit && !here->confirmed &&
+        here->exit.value_or(*old.exit) == old.exit) {
       std::tie(here->exit, here->confirmed) = std::pair(old.exit, true);
+      // What the phone has sent from here has had no receipt, so it is prodded until one comes.
+      here->refused = here->refused.value_or(here->idle);
+    }
     if (here && here->ends && old.ends && is_after(old.ends->settled, here->ends->settled))
       here->ends->settled = old.ends->settled;
     tables_.keep(here.value_or(old));
-    const bool calm = !old.waited && old.exit && outlook_.borders().serves(*old.exit, old.flow.v4()) &&
+    const bool calm = !old.waited && !(here && here->refused) && old.exit &&
+                      outlook_.borders().serves(*old.exit, old.flow.v4()) &&
                       outlook_.forgot_at(*old.exit) <= context_.now - old.idle;
     if (!calm || !lists_.hosts(old.owner)) review_within(calm ? kHandAfter : 0s);
   }

@@ -23,8 +23,7 @@ class Waits {
   void review_within(Duration delay);
   void review();
   bool is_hopeless(const Hint& hint) const;
-  bool was_lost_in_blackout(const Hint& hint) const;
-  bool is_only_unlisted(const Hint& hint) const;
+  std::optional<ExitId> heir_of(const Hint& hint) const;
   // Gives whether it is waiting.
   bool judge(Hint hint, Duration since_review);
 

@@ -40,7 +40,25 @@ std::vector<Borders::Entry> Borders::list(Duration lost_for_at_most) const {
          std::chrono::floor<std::chrono::hours>(context_.now - known.lost.value_or(context_.now)), id,
          recency.first});
   }
+  for (Entry& entry : entries) {
+    if (entry.upstream.best() == Upstream::down) inherit_silence(entry);
+  }
   return entries;
+}
+
+// One that is starting has yet to find out what its last run knew.
+void Borders::inherit_silence(Entry& entry) const {
+  const auto& known = standings_.known();
+  const Standings::Known* last = nullptr;
+  for (auto run = known.lower_bound(RouterId::first_of(entry.exit));
+       run != known.end() && run->first.hardware() == entry.exit; ++run) {
+    if (run->first != entry.run &&
+        (last == nullptr || run->second.lost.value_or(kNever) > last->lost.value_or(kNever)))
+      last = &run->second;
+  }
+  if (last == nullptr) return;
+  entry.upstream.v4_silent |= last->standing.upstream.v4_silent;
+  entry.upstream.v6_silent |= last->standing.upstream.v6_silent;
 }
 
 // A border that is starting has no standing yet, but its last is still listed.

@@ -55,6 +55,7 @@ class Borders {
 
  private:
   std::vector<Entry> list(Duration lost_for_at_most) const;
+  void inherit_silence(Entry& entry) const;
   bool runs_without_uplink(ExitId exit) const;
   std::optional<ExitId> choose(bool v4) const;
   void correct_distances(bool v4);

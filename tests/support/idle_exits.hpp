@@ -13,8 +13,11 @@ class IdleExits : public ExitTables {
   std::vector<ExitId> take_answers_to_probes() override { return {}; }
   std::optional<std::vector<ExitId>> last_borders(Ipv4) override { return std::vector<ExitId>{}; }
   std::vector<Hint> hints() override { return kept; }
-  std::optional<Hint> hint(Ipv4, Fingerprint) override { return std::nullopt; }
-  void keep(const Hint&) override {}
+  // Of one flow.
+  std::optional<Hint> hint(Ipv4, Fingerprint) override {
+    return kept.empty() ? std::nullopt : std::optional(kept.front());
+  }
+  void keep(const Hint& hint) override { kept = {hint}; }
   void forget(const Hint&) override {}
   void prod(const Hint&) override {}
   uint32_t refusals() override { return 0; }

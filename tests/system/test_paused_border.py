@@ -6,15 +6,13 @@ import time
 
 from rig import Network
 from rig.border import SERVER, add_border, add_internet
-from rig.open_bug import open_bug, the_bug
 from rig.providers import calling, seen_as
 from rig.waiting import wait_for
 
-PAUSE_S = 14  # Its neighbours give up its routes after 10 s.
+PAUSE_S = 14  # Its neighbours would give up its routes after 10 s, if its kernel were silent too.
 GAP_S = 0.02
 
 
-@open_bug("after 10 s the way to it ends, and tours are lost until its probes have failed for half a second")
 def test_no_tour_is_lost_when_a_paused_borders_routes_end(net: Network) -> None:
     server = add_internet(net)
     west, east = (add_border(net, server, name, host) for name, host in [("west", 11), ("east", 12)])
@@ -46,5 +44,4 @@ def test_no_tour_is_lost_when_a_paused_borders_routes_end(net: Network) -> None:
                 hear()
         far.settimeout(1)
         hear()
-    with the_bug():
-        assert not [elapsed for elapsed in missing.values() if elapsed > 5]
+    assert not [elapsed for elapsed in missing.values() if elapsed > 5]

@@ -82,40 +82,59 @@ VERIFIED_ONCE bool date_client(__u32 owner, __u32 now) {
   return true;
 }
 
-INLINE void use(Binding& binding, __u32 owner) {
-  const __u32 now = current_beat();
-  if ((now ^ binding.used) >= kBeatsPerSecond) date_client(owner, now);
+INLINE void use(Binding& binding, __u32 owner, __u32 now) {
+  const __u32 last = binding.used;
   binding.used = now;
+  if ((now ^ last) >= kBeatsPerSecond) date_client(owner, now);
 }
+
+INLINE Outage last_outage(__u64 fingerprint) { return tables.steering.outages[fingerprint & kFlowIsV4]; }
 
 enum class Passage : __u32 { leaves, refused, dropped };
 
 // Until its first sweep, a border cannot say that it lacks a flow.
 INLINE Passage unknown_flow() { return tables.steering.swept != 0 ? Passage::refused : Passage::dropped; }
 
-// For a packet that has come straight, or with no exit `named`. Nobody else will take the latter.
-VERIFIED_ONCE Passage let_flow_out(__u64 from, __u64 fingerprint, bool named, __u32 acknowledged) {
+// A router sends a connection straight to a border that lacks it only if its exit did not translate it.
+INLINE bool adopts(__u64 fingerprint, bool named) {
+  return named ? keeps_address(fingerprint) : may_adopt(fingerprint);
+}
+
+// Inlined, it would take the deepest chain of calls past the stack that Linux 6.1 allows. BTF cannot describe
+// its real parameter.
+static __attribute__((noinline)) Passage let_known_flow_out(void* entry, __u64 from, __u64 fingerprint,
+                                                            bool named, __u32 acknowledged) {
+  auto& binding = *static_cast<Binding*>(entry);
   const auto origin = __builtin_bit_cast(Origin, from);
   const auto role = static_cast<Role>(origin.role);
   const bool tcp = (fingerprint & kFlowIsTcp) != 0;
-  Binding* binding = binding_of(origin, fingerprint);
-  const bool known = binding != nullptr && binding->state != Binding::marked;
-  if (!known || (role == Role::opening && binding->state == Binding::open)) {
-    const bool begins = role == Role::opening || (tcp ? may_adopt(fingerprint) : !named);
-    if (!begins) return unknown_flow();
-    const __u32 state = role == Role::opening ? Binding::syn_sent : Binding::open;
-    return bind_flow(from, fingerprint, state, 0) ? Passage::leaves : Passage::dropped;
+  if (tcp && role != Role::opening && role != Role::closing) {
+    if (named && !adopts(fingerprint, named) && binding.misfits(acknowledged)) return unknown_flow();
+    if (acknowledged != 0) binding.number = acknowledged;
+    binding.numbered |= acknowledged != 0;
   }
-  const bool took_anothers = binding->state == Binding::syn_sent ||
-                             (binding->state == Binding::syn_answered && !binding->is_taken_by(acknowledged));
-  if (took_anothers && named && role != Role::opening && role != Role::closing && !may_adopt(fingerprint))
-    return unknown_flow();
-  use(*binding, origin.owner);
-  if (role != Role::opening) binding->state = Binding::open;
-  if (binding->sender == 0) binding->sender = origin.tag;
-  binding->unsolicited = 0;
-  binding->finished |= finished_by(role, kPhoneFinished);
+  if (role != Role::opening) binding.state = Binding::open;
+  if (binding.sender == 0) binding.sender = origin.tag;
+  binding.unsolicited = 0;
+  binding.finished |= finished_by(role, kPhoneFinished);
+  const __u32 now = current_beat();
+  if (!tcp) binding.on_datagram(now, last_outage(fingerprint));
+  use(binding, origin.owner, now);
   return Passage::leaves;
+}
+
+// For a packet that has come straight, or with no exit `named`. Nobody else will take the latter.
+VERIFIED_ONCE Passage let_flow_out(__u64 from, __u64 fingerprint, bool named, __u32 acknowledged) {
+  const auto origin = __builtin_bit_cast(Origin, from);
+  const bool opening = static_cast<Role>(origin.role) == Role::opening;
+  Binding* binding = binding_of(origin, fingerprint);
+  if (binding != nullptr && binding->state != Binding::marked &&
+      (!opening || binding->state != Binding::open))
+    return let_known_flow_out(binding, from, fingerprint, named, acknowledged);
+  const bool begins = opening || ((fingerprint & kFlowIsTcp) != 0 ? adopts(fingerprint, named) : !named);
+  if (!begins) return unknown_flow();
+  return bind_flow(from, fingerprint, opening ? Binding::syn_sent : Binding::open, 0) ? Passage::leaves
+                                                                                      : Passage::dropped;
 }
 
 // Before the first sweep, it may be of a flow that some phone opened under the last daemon.
@@ -133,8 +152,10 @@ VERIFIED_ONCE bool let_flow_in(__u32 owner, __u64 fingerprint, Role role, __u32 
     if (may_begin) bind_unsolicited(owner, fingerprint);
     return false;
   }
-  use(*binding, owner);
-  binding->answered = 1;
+  const __u32 now = current_beat();
+  if ((fingerprint & kFlowIsTcp) == 0) binding->on_answer(now);
+  // A translated datagram flow is where its phone sends it, whatever its peer does.
+  if ((fingerprint & kFlowIsTcp) != 0 || keeps_address(fingerprint)) use(*binding, owner, now);
   binding->finished |= finished_by(role, kPeerFinished);
   if (role == Role::middle) binding->state = Binding::open;
   if (role != Role::opening || binding->state == Binding::open) return true;

@@ -71,10 +71,11 @@ INLINE __u32 ports_or_identifier(__sk_buff* frame, const Packet& packet) {
   return swapped(identifier) * 0x10001U;
 }
 
+// 0 for a later fragment.
 INLINE __u32 tcp_number(__sk_buff* frame, const Packet& packet, __u32 offset) {
   __u32 number = 0;
   load(frame, packet.payload + offset, number);
-  return swapped(number);
+  return swapped(number) * is_below(0, packet.payload);
 }
 
 // It has one question and no answer, unlike a VPN's packet on that port.
@@ -146,6 +147,11 @@ INLINE __u64 fingerprint_of_answer(__sk_buff* frame, const Packet& answer) {
 // A connection's address stays the same by any border, so it can go on by one that has not seen it begin.
 INLINE bool may_adopt(__u64 fingerprint) {
   return (fingerprint & kFlowIsV4) == 0 || tables.steering.adopts_ipv4 != 0;
+}
+
+// By this border.
+INLINE bool keeps_address(__u64 fingerprint) {
+  return (fingerprint & kFlowIsV4) == 0 || tables.steering.keeps_ipv4 != 0;
 }
 
 // Flows need no finer clock, and this one is the cheaper.

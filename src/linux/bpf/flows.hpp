@@ -13,6 +13,9 @@ inline constexpr int kBeatShift = 24;
 inline constexpr __u32 kBeatsPerSecond = 60;
 inline constexpr __u32 beat_of(__u64 nanoseconds) { return nanoseconds >> kBeatShift | 1; }
 
+// For which a flow is owed its exit: the 30 s that are promised, and the time to hear that it is back.
+inline constexpr __u32 kWaitSeconds = 34;
+
 // What a packet shows of its flow.
 enum class Role : __u32 {
   middle,
@@ -66,6 +69,15 @@ __attribute__((always_inline)) inline __u64 peer_of(__u64 high, __u64 low) { ret
 
 // Tells two phones with one address apart, in a wrapping. 0 names nobody.
 __attribute__((always_inline)) inline __u32 sender_tag(__u16 end_of_mac) { return end_of_mac % 4096 + 1; }
+
+// Between two of TCP's numbers.
+__attribute__((always_inline)) inline __u32 distance(__u32 one, __u32 other) {
+  return lesser(one - other, other - one);
+}
+
+// No more of a connection is ever in flight, so an acknowledgement that is further from the last is
+// another's.
+inline constexpr __u32 kWidestFlight = 1 << 26;
 
 // The borders among which a flow's exit is sought.
 struct Stops {
@@ -146,12 +158,15 @@ struct Hint {
 };
 
 // What a border offers for a datagram flow that it has. Of several such borders, one whose peer has answered
-// keeps the flow, and then the oldest. So a flow goes back to its exit, unless it has settled elsewhere.
+// keeps the flow, and then the oldest. So a flow goes back to its exit, unless it has settled elsewhere. One
+// that has never carried it has no age.
 struct Bid {
   static constexpr __u32 kAgeShift = 7;
   static constexpr __u32 kAnsweredShift = 23;
   static constexpr __u32 kIdleStep = 2 * kBeatsPerSecond;
   static constexpr __u32 kExactAges = 1 << 15;  // nine minutes, after which steps of 4 s will do
+  // An outage of that length, as the gap between two datagrams shows it.
+  static constexpr __u32 kOwed = (kWaitSeconds + 1) * kBeatsPerSecond + kIdleStep;
 
   // Never 0.
   __attribute__((always_inline)) static Bid of(bool answered, __u32 age, __u32 idle) {
@@ -161,22 +176,34 @@ struct Bid {
   }
 
   __attribute__((always_inline)) __u32 age() const { return word % (1 << kAnsweredShift) >> kAgeShift; }
+  __attribute__((always_inline)) bool has_standing() const { return word >> kAgeShift > 1; }
   __attribute__((always_inline)) __u32 idle() const { return word % (1 << kAgeShift) * kIdleStep; }
 
   // It was in use for longer than a flow is owed its exit, and the other not at all meanwhile. How long the
   // other has been idle says nothing by itself, since a flow may send only a keep-alive a minute.
   __attribute__((always_inline)) bool supersedes(Bid other) const {
-    constexpr __u32 kOwed = 35 * kBeatsPerSecond + kIdleStep;
     return lesser(age(), other.idle()) > idle() + kOwed;
   }
 
   __attribute__((always_inline)) bool beats(Bid other) const {
     const bool alike = other.word != 0 && (word ^ other.word) >> kAnsweredShift == 0;
-    if (alike && (supersedes(other) || other.supersedes(*this))) return idle() < other.idle();
+    if (alike && (age() == other.age() || supersedes(other) || other.supersedes(*this)))
+      return idle() < other.idle();
     return word >> kAgeShift > other.word >> kAgeShift;
   }
 
   __u32 word;  // of 24 bits, or 0 for none
+};
+
+// A time in which a border's packets may have got no further than its provider.
+struct Outage {
+  __attribute__((always_inline)) bool is_over() const { return until != 0; }
+  __attribute__((always_inline)) bool covers(__u32 beat, __u32 now) const {
+    return beat - from <= (is_over() ? until : now) - from;
+  }
+
+  __u32 from;
+  __u32 until;
 };
 
 // What a border knows of a flow. A sweep keeps these in step with the kernel's connection tracking.
@@ -187,7 +214,7 @@ struct Binding {
   };
 
   enum State : __u8 {
-    open,
+    open,          // for TCP, `number` is the phone's last acknowledgement, if it is `numbered`
     marked,        // a tour has passed, and will give the flow to the exit in `number` if no border has it
     syn_sent,      // and no more
     syn_answered,  // by a SYN-ACK with the sequence number in `number`
@@ -195,17 +222,41 @@ struct Binding {
   };
 
   // Another processor may have dated it a moment later.
-  __attribute__((always_inline)) Bid bid(__u32 now) const {
-    return Bid::of(answered != 0, now - born, static_cast<__s32>(now - used) > 0 ? now - used : 0);
+  __attribute__((always_inline)) __u32 idle(__u32 now) const {
+    return static_cast<__s32>(now - used) > 0 ? now - used : 0;
   }
 
-  // A SYN that is repeated by two borders opens two connections at the server, and the phone takes one. With
-  // Fast Open, its first acknowledgement may cover a first flight of data.
-  __attribute__((always_inline)) bool is_taken_by(__u32 acknowledged) const {
-    constexpr __u32 kFirstFlight = 1 << 17;
-    return state == open ? finished != kClosed
-                         : state == syn_answered && acknowledged - number <= kFirstFlight;
+  // It was outbid, or all its datagrams went to a dead provider.
+  __attribute__((always_inline)) bool lacks_flow(__u32 now, Outage outage) const {
+    return outbid != 0 || (answered == 0 && outage.covers(born, now) && outage.covers(used, now));
   }
+
+  __attribute__((always_inline)) Bid bid(__u32 now, Outage outage) const {
+    return lacks_flow(now, outage) ? Bid::of(false, 0, idle(now))
+                                   : Bid::of(answered != 0, now - born, idle(now));
+  }
+
+  // A datagram is leaving. After a long gap its flow may have settled elsewhere, and is only a visitor here.
+  __attribute__((always_inline)) void on_datagram(__u32 now, Outage outage) {
+    if (lacks_flow(now, outage) || idle(now) > Bid::kOwed) born = now;
+    if (outbid != 0) answered = outbid = 0;
+  }
+
+  __attribute__((always_inline)) void on_answer(__u32 now) {
+    if (answered == 0) born = now;
+    answered = 1;
+  }
+
+  // Its number shows that the segment is of another connection with the same ends. A SYN that is repeated by
+  // two borders opens two at the server, and a phone may use the port of one that it has lost. With Fast
+  // Open, the first acknowledgement may cover a first flight of data. 0 stands for none.
+  __attribute__((always_inline)) bool misfits(__u32 acknowledged) const {
+    if (state == syn_answered) return acknowledged - number > kFirstFlight;
+    return state == syn_sent ||
+           (numbered != 0 && acknowledged != 0 && distance(acknowledged, number) > kWidestFlight);
+  }
+
+  static constexpr __u32 kFirstFlight = 1 << 17;
 
   __u32 born;
   __u32 used;
@@ -215,6 +266,9 @@ struct Binding {
   __u8 finished : 2;
   __u8 answered : 1;
   __u8 unsolicited : 1;  // it came from outside, and no phone has sent on it
+  __u8
+      outbid : 1;  // and no datagram has left since; connection tracking would bring back one that was erased
+  __u8 numbered : 1;  // these programs have seen `number`, so it is up to date
 };
 
 // The last few numbers that the programs have had to tell the daemon.
@@ -235,14 +289,17 @@ struct Notes {
 struct Steering {
   __u32 in_reach[2];      // whether any border is: IPv6, then IPv4
   __u32 next_border[2];   // the live one with the next higher id, or 0
+  Outage outages[2];      // the last, of this border's provider
   __u32 has_peers;        // the district has more than one
   __u32 adopts_ipv4;      // no border translates, so any may take up a TCP connection
+  __u32 keeps_ipv4;       // this one does not
   __u32 marks_from;       // an earlier Binding::marked may name a border that has been lost since
   __u32 swept;            // this border has an entry for every flow that its kernel tracks
   __u32 last_is_foreign;  // the last daemon's programs would let a tour out as a plain packet
   __u32 refusals;         // of hosted phones' packets; it wraps
   Notes alive;            // the exits that have answered a probe
   Notes new_clients;
+  Notes departed;  // phones whose hints may have yet to follow them
 };
 
 // A border's word to the router of a packet's sender, from the gateway's address. docs/wire.md has the
@@ -264,12 +321,12 @@ struct Receipt {
 };
 
 // By which the next daemon reads these programs' maps, since it cannot open them. It is on no wire, and takes
-// the place of a frame's MAC addresses. A Hint, Binding or Plan follows the header.
+// the place of a frame's MAC addresses. A Hint, Binding, Plan or Notes follows the header.
 struct Question {
   static constexpr __u16 kEtherType = 0x88b6;
   static constexpr __u32 kSlotsAtOnce = 256;
   // The numbers change with the layout of what is asked for.
-  enum Kind : __u32 { hint = 0x600, binding, plan, found };
+  enum Kind : __u32 { hint = 0x600, binding, plan, found, departed };
 
   Kind kind;
   __u32 owner;

@@ -85,7 +85,7 @@ VERIFIED_ONCE bool heed_receipt(__u32 owner, __u64 fingerprint, __u32 wrapping, 
   if (kind == Receipt::taken) {
     hint->exit = kExit | named.router();
     hint->confirmed = true;
-    hint->end_wait();
+    if (!tcp || !named.has(Wrapping::kInDoubt)) hint->end_wait();
   } else if (tcp) {
     hint->on_refused(current_beat());
     // Only the packet can say where it has been, since the hint may have learnt its exit meanwhile.
@@ -132,6 +132,8 @@ INLINE int answer_next_daemon(__sk_buff* frame) {
   } else if (question.kind == Question::plan) {
     const Plan* plan = lookup<Plan>(&plans, &question.owner);
     found = plan != nullptr && store(frame, ETH_HLEN, *plan);
+  } else if (question.kind == Question::departed) {
+    found = store(frame, ETH_HLEN, tables.steering.departed);
   } else if (Binding::Key key; question.kind == Question::binding && load(frame, ETH_HLEN, key)) {
     const Binding* binding = lookup<Binding>(&bindings, &key);
     found = binding != nullptr && store(frame, ETH_HLEN, *binding);

@@ -27,6 +27,8 @@ INLINE bool has_default_route(const Packet& packet) {
 // After a longer pause, a flow may have worked beyond a split.
 constexpr __u32 kShortestVisit = 2 * kBeatsPerSecond;
 
+constexpr __u32 kAnswerTime = kBeatsPerSecond / 4;
+
 INLINE bool is_after(__u32 number, __u32 other) { return static_cast<__s32>(number - other) > 0; }
 
 // Numbers that have moved on show that the connection has worked, if only at another router. A keep-alive
@@ -36,6 +38,13 @@ INLINE void note_segment(__sk_buff* frame, const Packet& packet, Role role, Hint
   if (packet.payload == 0 || !load(frame, packet.payload, tcp)) return;
   const __u32 sent = swapped(tcp.sequence) + frame->len - packet.payload - (tcp.words >> 4) * 4;
   const __u32 acknowledged = swapped(tcp.acknowledged);
+  // The phone may have used the port again while it was away.
+  if (role == Role::middle && hint.acknowledged != 0 &&
+      distance(acknowledged, hint.acknowledged) > kWidestFlight) {
+    hint.end_wait();
+    hint.ports = hint.finished = 0;
+    hint.confirmed = false;
+  }
   hint.finished |= finished_by(role, kPhoneFinished);
   if (hint.ports == 0 || role == Role::opening) {
     hint.peer = packet.destination;
@@ -83,13 +92,15 @@ INLINE __u32 course_of_segment(const Packet& packet, Role role, const Stops& sto
   const __u32 last_chance = hint.confirmed * Wrapping::kLastChance;
   // With no border in sight, a default route leads through a stock Babel router.
   if ((stops.borders[0] | hint.exit) == 0 && has_default_route(packet)) return 0;
-  // No other can have it. Its exit may yet pass it to a host of its own, or say that it has lost it.
+  const bool calm = hint.confirmed && (hint.waiting_since | hint.refused) == 0;
+  if (calm && !listed && stops.goes_onward()) return hint.exit;
+  // No other can have it. Its exit may work all the same, and is asked to say so unless the peer answers.
   if (stops.borders[0] == 0 || (!listed && hint.confirmed && !may_adopt(hint.fingerprint))) {
     refuse_here(hint, now);
-    return hint.exit != 0 ? hint.exit | last_chance : kNowhere;
+    const Purpose purpose = now - hint.waiting_since > kAnswerTime ? Purpose::last_stop : Purpose::straight;
+    return hint.exit != 0 ? Wrapping::of(hint.exit, purpose, stops.revision).word | last_chance : kNowhere;
   }
-  if (listed && hint.confirmed && (hint.waiting_since | hint.refused) == 0)
-    return straight_to(stops, hint.exit);
+  if (calm && listed) return straight_to(stops, hint.exit);
   return listed ? tour_from(stops, hint.exit) | last_chance : tour_from(stops, stops.borders[0]);
 }
 

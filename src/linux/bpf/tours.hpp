@@ -1,6 +1,7 @@
 #pragma once
 
 #include "linux/bpf/errors.hpp"
+#include "linux/bpf/holders.hpp"
 
 // What a border does with a packet that is seeking its exit. Only hub_out may call these.
 namespace tidemesh::bpf {
@@ -26,12 +27,14 @@ INLINE __u32 marked_exit(const Binding* binding) {
 
 INLINE Claim claim_datagram(__u64 from, __u64 fingerprint, Claim claim) {
   const auto origin = __builtin_bit_cast(Origin, from);
-  const Binding* binding = any_binding(origin.owner, fingerprint);
+  Binding* binding = any_binding(origin.owner, fingerprint);
   if (binding != nullptr && seems_anothers(*binding, origin))
     return {claim.exit != 0 ? claim.exit : own_exit(), claim.bid};
   if (binding != nullptr && binding->state == Binding::open) {
-    const Bid bid = binding->bid(current_beat());
-    return bid.beats({claim.bid}) ? Claim{own_exit(), bid.word} : claim;
+    const Bid bid = binding->bid(current_beat(), last_outage(fingerprint));
+    if (claim.exit == own_exit() || bid.beats({claim.bid})) return {own_exit(), bid.word};
+    binding->outbid = 1;
+    return claim;
   }
   if (tables.steering.swept == 0) return {Claim::kCannotTell};
   if (claim.bid != 0) return claim;
@@ -42,15 +45,19 @@ INLINE Claim claim_datagram(__u64 from, __u64 fingerprint, Claim claim) {
   return claim;
 }
 
+// The nearer its number, the more. Short of a close fit it may be another border's, so those are asked too.
+INLINE __u32 bid_for_segment(const Binding& binding, __u32 acknowledged) {
+  if (binding.state == Binding::marked || binding.misfits(acknowledged)) return 0;
+  if (binding.state == Binding::unsure || binding.finished == kClosed) return 1;
+  const __u32 off = distance(acknowledged, binding.number);
+  if (off <= (binding.state == Binding::open ? Binding::kFirstFlight : 1)) return Claim::kCertain;
+  return Claim::kCertain - 1 - (off >> 8);
+}
+
 INLINE Claim claim_segment(__u64 from, __u64 fingerprint, __u32 acknowledged, Claim claim) {
   const Binding* binding = binding_of(__builtin_bit_cast(Origin, from), fingerprint);
-  const bool taken = binding != nullptr && binding->is_taken_by(acknowledged);
-  if (taken && (binding->state == Binding::open || acknowledged == binding->number + 1))
-    return {own_exit(), Claim::kCertain};
-  // It may be another border's all the same, so those are asked first.
-  const bool may_be_own =
-      binding != nullptr && (binding->state == Binding::unsure || binding->state == Binding::open);
-  if (taken || (may_be_own && claim.bid == 0)) return {own_exit(), 1};
+  const __u32 bid = binding != nullptr ? bid_for_segment(*binding, acknowledged) : 0;
+  if (bid != 0) return bid > claim.bid ? Claim{own_exit(), bid} : claim;
   if (may_adopt(fingerprint)) return {claim.exit != 0 ? claim.exit : own_exit(), claim.bid};
   return tables.steering.swept != 0 ? claim : Claim{Claim::kCannotTell};
 }
@@ -61,6 +68,12 @@ VERIFIED_ONCE __u64 claim_flow(__u64 origin, __u64 fingerprint, __u32 acknowledg
   return __builtin_bit_cast(__u64, (fingerprint & kFlowIsTcp) != 0
                                        ? claim_segment(origin, fingerprint, acknowledged, claim)
                                        : claim_datagram(origin, fingerprint, claim));
+}
+
+VERIFIED_ONCE bool heed_outbidding(__u32 owner, __u64 fingerprint, __u32 outbid) {
+  Binding* binding = outbid != 0 ? any_binding(owner, fingerprint) : nullptr;
+  if (binding != nullptr) binding->outbid = 1;
+  return binding != nullptr;
 }
 
 // False if there is no room.
@@ -98,18 +111,24 @@ INLINE __u32 visit(__sk_buff* frame, const Packet& packet, __u32 owner, FlowOfPa
   const __u32 acknowledged = tcp_number(frame, packet, __builtin_offsetof(TcpHeader, acknowledged));
   const bool touring = packet.wrapping.purpose() == Purpose::touring;
   // The last stop asks only itself, since a mark may have changed while the packet was away.
-  Claim claim = touring ? Claim{swapped(tour.claimant), swapped(tour.ttl_and_bid) % kExit} : Claim{};
-  claim = __builtin_bit_cast(
-      Claim, claim_flow(origin, flow.fingerprint, acknowledged, __builtin_bit_cast(__u64, claim)));
+  const Claim before = touring ? Claim{swapped(tour.claimant), swapped(tour.ttl_and_bid) % kExit} : Claim{};
+  const __u32 outbid = packet.wrapping.word & Wrapping::kOutbid * (packet.protocol != IPPROTO_TCP);
+  heed_outbidding(owner, flow.fingerprint, outbid);
+  const auto claim = __builtin_bit_cast(
+      Claim, claim_flow(origin, flow.fingerprint, acknowledged, __builtin_bit_cast(__u64, before)));
   if (claim.exit == Claim::kCannotTell) return kNowhere;
-  const __u32 next = take_next_stop(packet, tour);
+  // The loser is told, or it would outbid this border once the flow had visited it in an outage.
+  const __u32 tells = hidden(frame, is_below(0, (claim.exit ^ before.exit)) & Bid{before.bid}.has_standing() &
+                                        (packet.protocol != IPPROTO_TCP));
+  const __u32 next = tells != 0 ? before.exit : take_next_stop(packet, tour);
+  const Wrapping wrapping{hidden(frame, (packet.wrapping.word ^ outbid) | tells * Wrapping::kOutbid)};
   if (touring && next != 0 && claim.bid < (next < Stops::kIfUnknown ? Claim::kCertain : 1)) {
     tour.claimant = swapped(claim.exit);
     tour.ttl_and_bid = swapped(swapped(tour.ttl_and_bid) / kExit * kExit | claim.bid);
-    return packet.wrapping.toward(next, Purpose::touring).word;
+    return wrapping.toward(next, Purpose::touring).word;
   }
   if (claim.exit != own_exit())
-    return claim.exit != 0 ? packet.wrapping.toward(claim.exit, Purpose::last_stop).word : 0;
+    return claim.exit != 0 ? wrapping.toward(claim.exit, Purpose::last_stop).word : 0;
   const bool gets_out = tables.way_out == WayOut::open || find_network(packet) != nullptr;
   return gets_out && take_flow(origin, flow.fingerprint)
              ? packet.wrapping.toward(own_exit(), Purpose::straight).word
@@ -135,6 +154,13 @@ INLINE __u32 visit_by_error(__sk_buff* frame, const Packet& packet, Tour& tour) 
   if (next == 0 || (binding != nullptr && binding->state != Binding::marked))
     return packet.wrapping.toward(own_exit(), Purpose::straight).word;
   return packet.wrapping.toward(next, Purpose::touring).word;
+}
+
+// Wrapping::kInDoubt, or 0. Only a daemon can tell that a provider has died, but what lies behind the border
+// needs none.
+VERIFIED_ONCE __u32 doubt_about(__u64 fingerprint, bool is_for_network) {
+  return is_for_network || (last_outage(fingerprint).is_over() && border_is_attended()) ? 0
+                                                                                        : Wrapping::kInDoubt;
 }
 
 // For a packet that names this border, and does not simply leave.
@@ -174,6 +200,8 @@ INLINE int stop_at_border(__sk_buff* frame, Packet& packet, bool misdirected) {
     if (!leaves || flow.role == Role::query) return go_out_by_hub();
     helper<BPF_FUNC_clone_redirect>(frame, tables.hub, __u64{0});
     kind = Receipt::taken;
+    packet.wrapping.word = (packet.wrapping.word & ~Wrapping::kInDoubt) |
+                           doubt_about(flow.fingerprint, find_network(packet) != nullptr);
   } else if (purpose == Purpose::probe) {
     kind = Receipt::alive;
   } else {

@@ -17,7 +17,9 @@ enum class Purpose : __u32 {
 struct Wrapping {
   // With kExit.
   static constexpr int kPurposeShift = 25;
-  static constexpr __u32 kLastChance = 1 << 27;  // its connection is lost if this segment is refused
+  static constexpr __u32 kLastChance = 1 << 27;   // its connection is lost if this segment is refused
+  static constexpr __u32 kOutbid = kLastChance;   // a datagram's: this stop has lost its flow to a later one
+  static constexpr __u32 kInDoubt = kLastChance;  // in the receipt of a packet that may have got no further
   static constexpr int kRevisionShift = 28;
   // Without it. A stamp names a phone's router, and the packet's tag is that location's version.
   static constexpr __u32 kTurn = 1 << 25;  // counts the changes of router that brought no later version

@@ -22,7 +22,7 @@ constexpr Duration kMargin = 1s;
 constexpr Duration kLifeOfHint = 25s;
 // For a flow whose age nobody knows: older than one that has moved for this start, and younger than one that
 // has settled elsewhere.
-constexpr Duration kUnknownAge = 35s;
+constexpr Duration kUnknownAge = Seconds(bpf::kWaitSeconds + 1);
 constexpr uint16_t kDns = 53;
 
 auto order_of(const Binding::Key& key) { return std::pair(key.owner, key.fingerprint); }
@@ -113,6 +113,8 @@ bool Bindings::add(const Binding::Key& key, const TrackedFlow& flow) {
                        .state = state_at(flow.stage),
                        .answered = flow.answered};
   }
+  // The last programs will see more of it.
+  content.binding.numbered = 0;
   return maps_.flows().bindings->put(&key, &content.binding, BPF_NOEXIST) == 0;
 }
 

@@ -12,6 +12,8 @@
 namespace tidemesh::os {
 namespace {
 
+static_assert(kWaitForExit == Seconds(bpf::kWaitSeconds));
+
 uint64_t number_of(Fingerprint flow) { return uint64_t{flow.high} << 32 | flow.low; }
 
 TcpEnds ends_of(const bpf::Hint& kept, bool v4) {
@@ -53,6 +55,14 @@ std::vector<Number> take_notes(bpf::Notes& notes, uint32_t& taken) {
   return fresh;
 }
 
+void note_outage(bpf::Outage& outage, bool lasts, Time now) {
+  // With the default checks, a border calls its provider silent so long after its death.
+  constexpr Duration kUnnoticed = 2s;
+  if (outage.from == 0 || (lasts && outage.is_over()))
+    publish(outage.from, beat_before(now, outage.from == 0 ? 0s : kUnnoticed));
+  if (lasts == outage.is_over()) publish(outage.until, lasts ? 0 : beat_before(now, 0s));
+}
+
 Writer frame_for_hub(uint16_t type) {
   Writer frame;
   frame.zeros(size_t{2} * ETH_ALEN).u16(type);
@@ -78,10 +88,12 @@ void MapExits::set_outlook(const ExitOutlook& outlook) {
     publish(steering_.last_is_foreign, last_borders({}) ? 0 : 1);
   for (const int family : {0, 1}) {
     publish(steering_.in_reach[family], outlook.any_in_reach.at(family) ? 1 : 0);
+    note_outage(steering_.outages[family], !outlook.sound.at(family), maps_.now());
     publish(steering_.next_border[family], exit_code(outlook.next_border.at(family)));
   }
   publish(steering_.marks_from, beat_before(outlook.lost_at, 0s));
   publish(steering_.has_peers, outlook.several ? 1 : 0);
+  publish(steering_.keeps_ipv4, outlook.translates ? 0 : 1);
   publish(steering_.adopts_ipv4, outlook.translated ? 0 : 1);
 }
 
@@ -89,6 +101,7 @@ void MapExits::set_outlook(const ExitOutlook& outlook) {
 void MapExits::set_plan(Ipv4 owner, const std::optional<ExitPlan>& plan) {
   if (!plan) {
     maps_.flows().plans->erase(&owner);
+    steering_.departed.add(owner.value);
     return;
   }
   const bpf::Plan both{{stops_of(plan->at(0)), stops_of(plan->at(1))}};
@@ -200,6 +213,7 @@ void MapExits::prod(const Hint& hint) {
 }
 
 std::optional<std::vector<ExitId>> MapExits::last_borders(Ipv4 owner) {
+  if (owner != Ipv4{}) served_before_.insert(owner);
   bpf::Question question{bpf::Question::plan, owner.value};
   bpf::Plan plan{};
   if (!hub_.ask(question, std::as_writable_bytes(std::span(&plan, 1)))) return std::nullopt;
@@ -216,7 +230,18 @@ std::optional<std::vector<ExitId>> MapExits::last_borders(Ipv4 owner) {
 }
 
 void MapExits::inherit_hints() {
-  for (const Ipv4 owner : maps_.flows().plans->keys<Ipv4>()) {
+  const std::vector<Ipv4> hosted = maps_.flows().plans->keys<Ipv4>();
+  std::set<Ipv4> owners = std::exchange(served_before_, {});
+  bpf::Question who{bpf::Question::departed};
+  if (bpf::Notes departed{}; hub_.ask(who, std::as_writable_bytes(std::span(&departed, 1)))) {
+    uint32_t taken = 0;
+    std::ranges::copy(take_notes<Ipv4>(departed, taken), std::inserter(owners, owners.end()));
+  }
+  for (const Ipv4 owner : owners) {
+    if (std::ranges::count(hosted, owner) == 0) steering_.departed.add(owner.value);
+  }
+  owners.insert(hosted.begin(), hosted.end());
+  for (const Ipv4 owner : owners) {
     for (uint32_t slot = 0; slot < bpf::Hint::kSlots;) {
       bpf::Question question{bpf::Question::hint, owner.value, slot};
       bpf::Hint kept{};

@@ -10,7 +10,8 @@ class MapExits final : public ExitTables {
   MapExits(Maps& maps, Hub& hub)
       : maps_(maps), steering_(maps.tables().steering), hub_(hub), bindings_(maps, hub) {}
 
-  // Copies the hints of the owners that have plans from the last daemon's programs, just before they go.
+  // Copies the last daemon's hints from its programs, just before they go: those of the phones that are here,
+  // and of those that have lately left.
   void inherit_hints();
   Bindings& bindings() { return bindings_; }
 
@@ -46,6 +47,7 @@ class MapExits final : public ExitTables {
   bpf::Steering& steering_;
   Hub& hub_;
   Bindings bindings_;
+  std::set<Ipv4> served_before_;  // whose last borders have been asked for
   uint32_t answers_taken_ = 0;
   uint32_t clients_taken_ = 0;
   uint64_t bytes_taken_ = 0;

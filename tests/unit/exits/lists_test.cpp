@@ -18,6 +18,12 @@ ExitList list_of(std::initializer_list<size_t> borders) {
   return list;
 }
 
+Upstreams silent() {
+  Upstreams said(Upstream::doubtful);
+  said.v4_silent = said.v6_silent = true;
+  return said;
+}
+
 // A street of nine routers. The lamppost's nearest border is router 0, and routers 4 to 8 are borders too.
 class Lists : public testing::Test, table::Table::Observer {
  protected:
@@ -157,6 +163,40 @@ TEST_F(Lists, WithNoRoomForABorderThatHasFlowsEveryBorderIsTouredUntilItHasNone)
   EXPECT_FALSE(stops().onward);
 }
 
+TEST_F(Lists, ASixthBorderThatBecomesTheBestPushesNoneOffTheTour) {
+  arrive(list_of({0, 4, 5, 6, 7}));
+  net_[8].standings.publish(Upstream::working, 200);
+  run(1s);
+  EXPECT_EQ(stops().borders.front(), hardware_of(8));
+  EXPECT_TRUE(stops().onward);
+}
+
+TEST_F(Lists, ADoubtedBorderKeepsItsFlowsWhateverItWasBefore) {
+  arrive(list_of({0, 4}));
+  for (const Upstreams before : {Upstreams(Upstream::working), Upstreams(Upstream::down), silent()}) {
+    for (const Upstreams said : {before, Upstreams(Upstream::doubtful)}) {
+      net_[4].standings.publish(said, 100);
+      run(2s);
+    }
+    EXPECT_THAT(stops().borders, ElementsAre(hardware_of(0), hardware_of(4)));
+  }
+}
+
+TEST_F(Lists, WhileTheOnlyGoodBorderStartsItKeepsItsRank) {
+  for (const Upstreams others : {silent(), Upstreams(Upstream::doubtful)}) {
+    net_[4].standings.publish(Upstream::working, 100);
+    for (const size_t border : {0, 5, 6, 7, 8}) net_[border].standings.publish(others, 100);
+    arrive(list_of({4, 0}));
+    net_[4].standings.publish(Upstream::down, 100);
+    net_.run(300ms);  // No kernel answers probes here.
+    EXPECT_EQ(stops().borders.front(), hardware_of(4));
+    EXPECT_EQ(stops().opens, hardware_of(4));
+    EXPECT_EQ(std::ranges::count(stops().borders, hardware_of(0)), others.silent(true) ? 0 : 1);
+    run(1s);
+    EXPECT_EQ(stops().opens, hardware_of(0));
+  }
+}
+
 TEST_F(Lists, ANameStandsForEveryBorderThatHasIt) {
   constexpr ExitId kNamesake = 1 << ExitList::kNameBits | 2;
   ASSERT_EQ(ExitList::name_of(kNamesake), ExitList::name_of(hardware_of(4)));
@@ -165,6 +205,66 @@ TEST_F(Lists, ANameStandsForEveryBorderThatHasIt) {
   run(20s);
   arrive(list_of({0, 4}));
   EXPECT_THAT(stops().borders, UnorderedElementsAre(hardware_of(0), hardware_of(4), kNamesake));
+}
+
+// The phone has one connection, by router 4.
+class Waits : public Lists {
+ protected:
+  static Hint connection(std::optional<Duration> waited, std::optional<Duration> refused) {
+    return {.owner = kAddress,
+            .flow = {.low = 3},
+            .exit = hardware_of(4),
+            .confirmed = true,
+            .waited = waited,
+            .refused = refused,
+            .ends = TcpEnds{.sent = 1000, .acknowledged = 2000}};
+  }
+  static Hint on_its_first_tour() {
+    Hint hint = connection({}, {});
+    hint.exit.reset();
+    hint.confirmed = false;
+    return hint;
+  }
+  Hint after_handing(const Hint& here, const Hint& old) {
+    ExitTables& tables = net_.context(kLamp).host.exit_tables();
+    tables.keep(here);
+    exits_.waits.on_message(net_.context(2).id, exits::Hints{{old}});
+    run(2s);
+    return tables.hint(kAddress, here.flow).value();
+  }
+};
+
+TEST_F(Waits, OneGoesOnAfterARoamThoughTheFirstTourIsUnderWay) {
+  net_[4].standings.publish(silent(), 100);
+  arrive(list_of({4, 0}));
+  EXPECT_EQ(after_handing(on_its_first_tour(), connection(20s, 1s)).waited, 20s);
+}
+
+TEST_F(Waits, OneEndsAtARoamIfTheNumbersHaveMovedOn) {
+  net_[4].standings.publish(silent(), 100);
+  arrive(list_of({4, 0}));
+  Hint here = on_its_first_tour();
+  here.ends.value().acknowledged += 100;
+  EXPECT_EQ(after_handing(here, connection(20s, 1s)).waited, 0s);
+}
+
+TEST_F(Waits, OneEndsForAnExitThatWorksButNotForALastResort) {
+  for (const size_t border : {0, 4, 5, 6, 7, 8}) net_[border].standings.publish(silent(), 100);
+  arrive(list_of({4}));
+  EXPECT_EQ(after_handing(connection(20s, {}), connection(20s, {})).waited, 20s);
+  net_[4].standings.publish(Upstream::working, 100);
+  run(1s);
+  EXPECT_FALSE(after_handing(connection(20s, {}), connection(20s, {})).waited);
+}
+
+TEST_F(Waits, OneGoesOnThoughItsExitIsOffTheListUntilThatHasTakenASegment) {
+  arrive(list_of({0}));
+  EXPECT_EQ(after_handing(connection(5s, 1s), connection(5s, 1s)).waited, 5s);
+}
+
+TEST_F(Waits, OneBeginsIfWhatThePhoneHasSentSinceItsRoamHasHadNoReceipt) {
+  arrive(list_of({4, 0}));
+  EXPECT_TRUE(after_handing(on_its_first_tour(), connection({}, {})).refused);
 }
 
 }  // namespace

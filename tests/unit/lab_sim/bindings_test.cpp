@@ -22,7 +22,7 @@ class FirstSweep : public testing::Test, Kernel::Outside {
     bindings.sweep([&](const os::Bindings::Each& each) { each(flow); });
     bpf::Binding binding = bindings.find(flow).value();
     binding.answered = 1;
-    return binding.bid(binding.used);
+    return binding.bid(binding.used, {});
   }
 
   os::TrackedFlow call_{Ipv4{0x0a000005}, Prefix::of(kInternetIpv4, 32), IPPROTO_UDP, 5000 << 16 | 5001};
