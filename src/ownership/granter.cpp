@@ -23,7 +23,8 @@ constexpr Duration kFullFor = 500ms;
 // A steward may be in reach and never answer: it is stopping, or keeps crashing. After this long a phone that
 // wins its address is renewed as if the steward were absent.
 constexpr Duration kWinnersPatience = 2s;
-// One whose lease has run out here then gets only a tentative one, so it waits as long as a reconnection can.
+// One whose lease is unknown or has run out here then gets only a tentative one, so it waits as long as a
+// reconnection can.
 constexpr Duration kLapsesPatience = 3s;
 // A wish waits for a stand-in too, and still leaves time to find another address.
 constexpr Duration kWishPatience = 4s;
@@ -175,6 +176,7 @@ bool Granter::on_request(Environment& env, const LeaseRequest& request) {
     // Some phones start a new transaction at each try.
     const bool again = exchange != nullptr && exchange->request.address == request.address;
     const Time awaited = again ? exchange->awaited : kNever;
+    const bool put_off = again && exchange->put_off;
     const Time began = again && exchange->request.kind == request.kind ? exchange->began : kNever;
     abandon(env, request.phone);
     if (exchanges_.size() >= kMaxExchanges && !make_room(env, request.phone)) return false;
@@ -182,6 +184,7 @@ bool Granter::on_request(Environment& env, const LeaseRequest& request) {
     exchange->request = request;
     exchange->ticket = ++next_ticket_;
     exchange->awaited = awaited;
+    exchange->put_off = put_off;
     exchange->began = began;
     if (request.takes_any()) exchange->had = env.lapses().last_of(request.phone);
     env.wake(request.phone, kExchangeLife);
@@ -230,7 +233,8 @@ void Granter::on_message(Environment& env, RouterId from, const Loan& loan) {
   // A long search would otherwise end with a stale confirmation, and then wait for another.
   if (loan.verdict == Loan::Verdict::refused && exchange->request.takes_any())
     exchange->confirmation.fresh(env, exchange->request.phone, exchange->ticket);
-  if (loan.verdict != Loan::Verdict::later) exchange->awaited = kNever;
+  exchange->put_off = loan.verdict == Loan::Verdict::later;
+  if (!exchange->put_off) exchange->awaited = kNever;
   advance(env, *exchange);
 }
 
@@ -294,11 +298,16 @@ std::optional<Ipv4> Granter::address_for(Environment& env, Exchange& exchange) {
 // Most renewals need no steward: their news has a third of a lease in which to reach it.
 bool Granter::needs_loan(const Environment& env, const Exchange& exchange, Ipv4 address,
                          const Standing& standing) {
+  const Mac phone = exchange.request.phone;
   // Its renewal at another router may be as slow to come as the steward's answer.
   const Duration patience = exchange.request.kind == Kind::renewing ? kWishPatience : kLapsesPatience;
-  if (!standing.own)
+  if (!standing.own) {
+    // A steward that stays silent is as good as absent, and the phone's lease may be beyond a split.
+    const bool may_have_it = !exchange.request.has_no_lease() && !exchange.put_off && env.ready() &&
+                             !env.lapses().rests(env, address) && env.claims_at(address).empty();
     return exchange.awaited > env.now() - patience ||
-           !env.lapses().kept_for(env, address, exchange.request.phone);
+           !(may_have_it || env.lapses().kept_for(env, address, phone));
+  }
   if (exchange.awaited <= env.now() - std::min(kWinnersPatience, exchange.patience)) return false;
   const Claim& own = *standing.own;
   const bool promotes = own.generation == 0 && !exchange.confirmation.by_fewer() &&
@@ -426,8 +435,7 @@ void Granter::refuse(Environment& env, Exchange& exchange, const Standing& stand
 void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const Standing& standing) {
   const LeaseRequest& request = exchange.request;
   const auto& loan = exchange.borrower.loan();
-  assert(!standing.barred() && (loan ? loan->address == address
-                                     : standing.own || env.lapses().kept_for(env, address, request.phone)));
+  assert(!standing.barred() && (!loan || loan->address == address));
   const Duration waited = request.has_no_lease() ? 0s : request.waited + (env.now() - exchange.asked);
   Claim record{.address = address,
                .generation = standing.own ? standing.own->generation : 0,

@@ -56,6 +56,7 @@ class Granter {
     Duration patience = Duration::max();  // from then, for a steward and for ten routers
     std::optional<Ipv4> had;              // by a lease that has run out here
     bool wish_refused = false;
+    bool put_off = false;  // by the steward's last answer
     bool saving = false;
     Duration saving_took{};  // if that was so long that the claim no longer covered the lease
     // If the phone is reconnecting: when the lease that it had ends, and when to tell it only that.
@@ -64,7 +65,7 @@ class Granter {
     bool vouched = false;  // that lease is running, or a disk has its renewal
     auto fields() {
       return std::tie(request, ticket, asked, borrower, confirmation, awaited, offered, began, patience, had,
-                      wish_refused, saving, saving_took, held_until, save_overdue, vouched);
+                      wish_refused, put_off, saving, saving_took, held_until, save_overdue, vouched);
     }
   };
 

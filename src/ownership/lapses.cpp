@@ -78,6 +78,11 @@ std::optional<Lapse> Lapses::at(const Environment& env, Ipv4 address) const {
   return latest.rest > 0s ? std::optional(latest) : std::nullopt;
 }
 
+bool Lapses::rests(const Environment& env, Ipv4 address) const {
+  const auto found = resting_.find(address);
+  return (found != resting_.end() && found->second.until > env.now()) || at(env, address);
+}
+
 bool Lapses::bars(const Environment& env, Ipv4 address, Mac phone) const {
   const auto lapse = at(env, address);
   return lapse && lapse->phone != phone;

@@ -23,6 +23,8 @@ class Lapses {
   void end(const Environment& env, Ipv4 address, Mac phone);
 
   std::optional<Lapse> at(const Environment& env, Ipv4 address) const;
+  // For any phone, or this router has conceded it.
+  bool rests(const Environment& env, Ipv4 address) const;
   bool bars(const Environment& env, Ipv4 address, Mac phone) const;
   // One of that phone's that the table no longer has. This looks through them all.
   std::optional<Ipv4> last_of(Mac phone) const;

@@ -52,6 +52,7 @@ set(unheard_brief_renewal --resident --late --apart --unheard --brief --requests
 holds(unheard_renewal_of_a_brief_lease ${unheard_brief_renewal})
 holds(unheard_renewal_of_a_brief_lease_in_a_full_pool ${unheard_brief_renewal} --full)
 set(silent_steward --resident --late --requests 2 --waits 1 --timeouts 1)
+holds(silent_steward_of_an_unknown_lease --requests 2 --stale-requests 1 --waits 1 --timeouts 1)
 holds(silent_steward ${silent_steward})
 holds(silent_steward_of_a_brief_lease ${silent_steward} --full --brief --most-states 15000000)
 set(unready_renewal --apart --stranded --rebooted --unready --unlisted --requests 2 --stale-requests 1)

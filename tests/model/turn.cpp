@@ -185,6 +185,11 @@ void Turn::save(const Claim& record, Ticket ticket) {
   if (world_.phones.at(record.phone.bytes[5]).request.transaction == 0)
     world_.fault = "1: a claim with no request";
   const auto own = standing(record.phone, record.address).own;
+  // A silent steward may have been passed over.
+  world_.history.stand_in_lent |=
+      record.generation == 0 && !record.firm() && claims_at(record.address).empty() &&
+      !lapses().rests(*this, record.address) && world_.left.waits < bounds_.budget.waits &&
+      bounds_.budget.stale_requests > 0;
   if (record.firm() && !(own && own->firm()) && world_.cut_off == index_ && world_.history.long_alone)
     world_.fault = "10: a router that has long been alone makes a lease firm";
   begin({.kind = Pending::Kind::save, .to = self(), .record = record, .ticket = ticket});

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "counter.hpp"
 
 namespace tidemesh::ownership {
@@ -41,16 +39,33 @@ TEST_F(NearlyFull, ACrowdSharesOneSearchOfThePool) {
   EXPECT_LT(lookups, 3 * chosen.pool.size());
 }
 
-using ExpectedToFail = Counter;
-
-TEST_F(ExpectedToFail, AnUnknownLeaseIsAnsweredThoughItsStewardIsSilent) {
-  start();
-  for (uint32_t second = 1; second <= 30; ++second) {
-    ask(Kind::init_reboot, address_of(kOther), second);
-    pass(1s);
+struct SilentSteward : Counter {
+  void reconnect_for(uint32_t seconds) {
+    for (uint32_t second = 1; second <= seconds; ++second) {
+      ask(Kind::init_reboot, address_of(kOther), second);
+      pass(990ms);
+    }
+    ASSERT_THAT(take<Borrow>(), Not(IsEmpty()));
   }
-  ASSERT_THAT(take<Borrow>(), Not(IsEmpty()));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!acks.empty() || naks > 0), "acks");
+};
+
+TEST_F(SilentSteward, AnUnknownLeaseIsKeptTentativelyAfterThreeSeconds) {
+  routes_to_ten = true;
+  start();
+  reconnect_for(3);
+  confirm_by(true);
+  EXPECT_THAT(acks, IsEmpty());
+  pass(200ms);
+  EXPECT_THAT(acks, testing::ElementsAre(2min));
+  EXPECT_EQ(claims.at(0).generation, 0U);
+  EXPECT_EQ(naks, 0);
+}
+
+TEST_F(SilentSteward, AnAddressThatRestsForAnotherPhoneIsNotGiven) {
+  start();
+  rules.lapses.add(*this, {address_of(kOther), Mac{{6, 0, 0, 0, 9, 9}}, 1min});
+  reconnect_for(30);
+  EXPECT_THAT(acks, IsEmpty());
 }
 
 }  // namespace
