@@ -1,5 +1,6 @@
 #include "leasing/witness.hpp"
 
+#include "mesh/messages.hpp"
 #include "ownership/granter.hpp"
 
 namespace tidemesh::leasing {
@@ -15,6 +16,9 @@ constexpr Duration kSlowDisk = 1s;
 // From the start of a save. A renewal that one disk and two routers have waits no longer for a second disk.
 constexpr Duration kSecondDisk = 2 * kSlowDisk;
 constexpr Duration kLongestWait = 4s;
+// A lease with less left has time for only a few of the usual tries, and an overfull link loses most.
+constexpr Duration kNearItsEnd = 15s;
+constexpr Duration kUrgentGap = 250ms;
 
 }  // namespace
 
@@ -29,7 +33,7 @@ void Witness::on_neighbour_up(babel::NeighbourId neighbour, RouterId id) {
 uint32_t Witness::open(const Claim& record, Done done) {
   // There are more searches than exchanges, so the oldest has most likely been abandoned.
   if (searches_.size() == kMaxSearches) finish(searches_.begin()->first, Saved::no);
-  const uint32_t number = next_search_ += 2 * Keep::kFirstCopy;
+  const uint32_t number = next_search_ += Keep::kFlags + 1;
   Search& search = searches_[number];
   search.record = record;
   search.done = std::move(done);
@@ -49,11 +53,12 @@ void Witness::find(const Claim& record, Done done) {
   ask(*begun);
 }
 
-void Witness::save_anywhere(const Claim& record, Done done) {
+void Witness::save_anywhere(const Claim& record, Time lapses, Done done) {
   const uint32_t number = open(record, std::move(done));
   Search& search = searches_.at(number);
   search.first = Search::First::saving;
-  search.renews = true;
+  // The phone has half of a lease at most, whatever the table says of renewals that it never heard of.
+  search.lapses = std::min(lapses, context_.now + Duration(record.length) / 2);
   context_.after(search.retry, kSlowDisk, [=, this] { ask(number); });
   store_.save(record, [=, this](bool saved) {
     const auto found = searches_.find(number);
@@ -93,21 +98,31 @@ void Witness::start_again() {
   }
 }
 
+std::vector<Anchor> Witness::adjacent() const {
+  std::vector<Anchor> found;
+  for (const auto& [neighbour, id] : neighbours_) {
+    const auto anchor = mesh_.find(id);
+    if (anchor && mesh_.next_hop(*anchor)) found.push_back(*anchor);
+  }
+  return found;
+}
+
 // Routers further off are for when the neighbours' disks fail, not for one lost packet. A neighbour whose
 // route was repaired need not rank among the nearest.
 std::vector<Anchor> Witness::candidates(size_t tries) const {
   std::vector<Anchor> found = mesh_.nearest(kCandidates);
-  std::vector<Anchor> adjacent;
-  for (const auto& [neighbour, id] : neighbours_) {
-    const auto anchor = mesh_.find(id);
-    if (anchor && mesh_.next_hop(*anchor)) adjacent.push_back(*anchor);
-  }
-  if (tries < 2 * adjacent.size())
-    std::erase_if(found, [&](Anchor anchor) { return std::ranges::count(adjacent, anchor) == 0; });
-  for (const Anchor anchor : adjacent) {
+  const std::vector<Anchor> next_door = adjacent();
+  if (tries < 2 * next_door.size())
+    std::erase_if(found, [&](Anchor anchor) { return std::ranges::count(next_door, anchor) == 0; });
+  for (const Anchor anchor : next_door) {
     if (std::ranges::count(found, anchor) == 0) found.push_back(anchor);
   }
   return found;
+}
+
+bool Witness::is_urgent(const Search& search) const {
+  return search.first == Search::First::saved && !search.seconded && search.tries > 0 && search.lapses &&
+         context_.now < *search.lapses && *search.lapses < context_.now + kNearItsEnd;
 }
 
 void Witness::ask(uint32_t number) {
@@ -121,13 +136,16 @@ void Witness::ask(uint32_t number) {
   if (neighbours_.empty() && waited >= kLinkWait && !search.seconded)
     return search.first == Search::First::saved ? finish(number, Saved::yes) : give_up(number);
   // One at a time, since each copy costs a page of flash.
-  std::vector<Anchor> nearest = candidates(search.seconded ? SIZE_MAX : search.tries);
+  const bool urgent = is_urgent(search) && urgent_letters_.try_spend(context_.now);
+  std::vector<Anchor> nearest = candidates(search.seconded ? SIZE_MAX : urgent ? 0 : search.tries);
   std::erase_if(nearest, [&](Anchor anchor) { return mesh_.id_of(anchor).hardware() == search.stand_in; });
   Duration wait = kLinkWait / 8;
   if (!nearest.empty()) {
     const Anchor witness = nearest[search.tries % nearest.size()];
-    const uint32_t errand = number | (search.first != Search::First::saved ? Keep::kFirstCopy : 0);
-    mesh_.send_routed(witness, encode(Keep{errand, search.record, search.record.until - context_.now}));
+    const uint32_t errand =
+        number | (search.first != Search::First::saved ? Keep::kFirstCopy : 0) | (urgent ? Keep::kUrgent : 0);
+    send(mesh_.id_of(witness), encode(Keep{errand, search.record, search.record.until - context_.now}),
+         urgent);
     // One pause of either router makes the measured round trip seconds long.
     wait = std::min(mesh_.timeout(witness, search.tries++ / nearest.size()), ownership::kLongestRetry) +
            store_.sync_time();
@@ -135,8 +153,16 @@ void Witness::ask(uint32_t number) {
     wait = std::max(wait, std::min(std::ranges::min(last_answers_) * 5 / 4, kLongestWait));
     search.asked.try_emplace(witness, context_.now);
   }
+  if (urgent) wait = std::min(wait, kUrgentGap);
   if (search.seconded) wait = std::min(wait, kSecondDisk - waited);
   context_.after(search.retry, wait, [=, this] { ask(number); });
+}
+
+// An urgent letter passes those that wait for the link's budget, among which it would be dropped.
+void Witness::send(RouterId to, Bytes letter, bool urgent) {
+  const auto link = std::ranges::find(neighbours_, to, [](const auto& entry) { return entry.second; });
+  if (!urgent || link == neighbours_.end()) return mesh_.send_routed(to, letter);
+  mesh_.send_request(link->first, encode(mesh::Letters{{{.payload = letter}}}));
 }
 
 void Witness::finish(uint32_t number, Saved saved) {
@@ -162,7 +188,7 @@ void Witness::answer(RouterId granter, uint32_t errand, const Claim& record, boo
   }
   // The granter may die before its flood has left.
   audit_.expect(record, kLinkWait);
-  mesh_.send_routed(granter, encode(Kept{errand & ~Keep::kFirstCopy, saved}));
+  send(granter, encode(Kept{errand & ~Keep::kFlags, saved}), (errand & Keep::kUrgent) != 0);
 }
 
 void Witness::on_message(RouterId from, const Kept& kept) {
@@ -170,7 +196,7 @@ void Witness::on_message(RouterId from, const Kept& kept) {
   if (found == searches_.end()) return;
   Search& search = found->second;
   if (!kept.saved) {
-    if (search.renews && search.first == Search::First::saved && !std::exchange(search.seconded, true))
+    if (search.lapses && search.first == Search::First::saved && !std::exchange(search.seconded, true))
       ask(kept.search);
     return;
   }

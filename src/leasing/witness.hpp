@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/token_bucket.hpp"
 #include "core/messages.hpp"
 #include "leasing/store.hpp"
 #include "table/audit.hpp"
@@ -9,6 +10,8 @@ namespace tidemesh::leasing {
 struct Keep {
   static constexpr Topic kTopic = Topic::keep;
   static constexpr uint32_t kFirstCopy = 1;  // beside the search's number: no disk has the record yet
+  static constexpr uint32_t kUrgent = 2;     // the lease that it renews is near its end
+  static constexpr uint32_t kFlags = kFirstCopy | kUrgent;
   uint32_t search = 0;
   Claim record;  // without `until`
   Duration left{};
@@ -42,7 +45,8 @@ class Witness {
   }
 
   // As Store::save, but if this router's disk fails or is slow, another's stands in for it.
-  void save_anywhere(const Claim& record, Done done);
+  // The record renews a lease that `lapses` then.
+  void save_anywhere(const Claim& record, Time lapses, Done done);
   // While that calls `done`: it is another's that has the record.
   bool has_stand_in() const { return half_done_ && searches_.at(*half_done_).stand_in; }
   bool saving(Ipv4 address) const;
@@ -68,18 +72,21 @@ class Witness {
     // While the record is on no disk yet: how this router's own stands.
     enum class First : uint8_t { saved, saving, failed } first = First::saved;
     std::optional<uint32_t>
-        stand_in;  // the hardware that has the first copy, which a restart does not change
-    bool renews = false;
-    bool seconded = false;  // the renewal is on a disk, and two routers have it
+        stand_in;                // the hardware that has the first copy, which a restart does not change
+    std::optional<Time> lapses;  // the lease that it renews
+    bool seconded = false;       // the renewal is on a disk, and two routers have it
     Timer retry;
   };
 
   void start_again();
+  std::vector<Anchor> adjacent() const;
   std::vector<Anchor> candidates(size_t tries) const;
+  bool is_urgent(const Search& search) const;
   void ask(uint32_t number);
   void give_up(uint32_t number);
   void on_first_copy(uint32_t number);
   uint32_t open(const Claim& record, Done done);
+  void send(RouterId to, Bytes letter, bool urgent);
   void finish(uint32_t number, Saved saved);
   void answer(RouterId granter, uint32_t errand, const Claim& record, bool saved);
 
@@ -90,6 +97,7 @@ class Witness {
   std::map<babel::NeighbourId, RouterId> neighbours_;
   std::map<uint32_t, Search> searches_;  // at most kMaxSearches
   uint32_t next_search_ = 0;
+  TokenBucket urgent_letters_{100, 100};    // so that a crowd's do not fill a link themselves
   std::array<Duration, 2> last_answers_{};  // how long they took
   std::optional<uint32_t> half_done_;       // its first copy is being reported, and find() may take it over
 };

@@ -26,13 +26,14 @@ add_test(NAME expected_to_fail.ferry-on-a-full-channel
                          "$0" run ferry.jsonl --engine sim --threads 1]] $<TARGET_FILE:tidemesh-lab>)
 set_tests_properties(expected_to_fail.ferry-on-a-full-channel PROPERTIES PASS_REGULAR_EXPRESSION "roam_reached +BROKEN")
 
-# Short leases run out while their renewals wait for a witness. That holds on thin links, and no longer at slow routers.
+# Short leases run out while their renewals wait for a witness. That holds only where the routers' own traffic fills a link.
 set(renewals python3 ${CMAKE_CURRENT_SOURCE_DIR}/overloaded_renewals.py $<TARGET_FILE:tidemesh-lab>)
 add_test(NAME scenario.overloaded-renewals-starved COMMAND ${renewals} starved)
-# Ten seeds of twelve show it.
-add_test(NAME expected_to_fail.overloaded-renewals-thin
-         COMMAND sh -c [[for seed in 1 2 3 4; do "$@" $seed || exit; done]] sh ${renewals} thin)
-set_tests_properties(expected_to_fail.overloaded-renewals-thin
+# One seed in fifty still loses some. Without urgent letters, ten of twelve did.
+add_test(NAME scenario.overloaded-renewals-thin
+         COMMAND sh -c [[for seed in 1 2 3 4 5 6; do "$@" $seed; done | grep -c '^300 .* and 0 lost' | grep '[4-6]']] sh ${renewals} thin)
+add_test(NAME expected_to_fail.overloaded-renewals-thinnest COMMAND ${renewals} thinnest)
+set_tests_properties(expected_to_fail.overloaded-renewals-thinnest
                      PROPERTIES PASS_REGULAR_EXPRESSION "and [1-9][0-9]* lost a lease")
 
 # These would take minutes under the sanitizers.

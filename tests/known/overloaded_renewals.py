@@ -1,4 +1,4 @@
-"""usage: overloaded_renewals.py LAB thin|starved [SEED]
+"""usage: overloaded_renewals.py LAB thin|thinnest|starved [SEED]
 
 A crowd's roams overload twelve routers, or their links, while other phones stand still on leases of 30 s.
 Every deadline is missed, so this judges only that none of those phones loses its lease.
@@ -16,6 +16,7 @@ STANDING = 300
 WALKING = 300
 SECONDS = 60
 ROAMS_A_SECOND = 60
+KBPS = {"thin": 48, "thinnest": 24}
 
 
 def lines(overload: str) -> Iterator[Mapping[str, object]]:
@@ -25,8 +26,8 @@ def lines(overload: str) -> Iterator[Mapping[str, object]]:
     yield from ({"router": n} for n in range(ROUTERS))
     yield from ({"link": link, "loss": [0.05, 0.05]} for link in links)
     yield from ({"phone": n, "at": n % ROUTERS} for n in range(STANDING + WALKING))
-    if overload == "thin":
-        yield {"t": 1, "do": "degrade", "links": links, "kbps": 48}
+    if overload in KBPS:
+        yield {"t": 1, "do": "degrade", "links": links, "kbps": KBPS[overload]}
     else:
         yield {"t": 1, "do": "slow", "routers": list(range(ROUTERS)), "factor": 400}
     for n in range(ROAMS_A_SECOND, SECONDS * ROAMS_A_SECOND):

@@ -31,10 +31,10 @@ TEST_F(Witnesses, AStandInThatHasRestartedIsNotItsOwnWitness) {
   const RouterId after{before.value + 1};
   for (const RouterId id : {before, after}) ASSERT_TRUE(node.mesh.intern(id));
   std::optional<Witness::Saved> outcome;
-  witness.save_anywhere({}, [&](Witness::Saved /*first*/) {
+  witness.save_anywhere({}, kNever, [&](Witness::Saved /*first*/) {
     witness.find({}, [&](Witness::Saved saved) { outcome = saved; });
   });
-  for (const RouterId id : {before, after}) witness.on_message(id, Kept{2 * Keep::kFirstCopy});
+  for (const RouterId id : {before, after}) witness.on_message(id, Kept{Keep::kFlags + 1});
   context.timers.run(context.now += 3s);
   EXPECT_EQ(outcome, Witness::Saved::on_one_disk);
 }
