@@ -12,7 +12,8 @@ long as the note stands, so one step, `Succession`, ends all others' flows befor
 the table at each review. A flow that came from outside, and that no phone has sent on, names nobody.
 
 A heir that is known only from a location spares every flow that names a sender. That is safe, since a border with no lease names each answer.
-A second sweep follows when its lease comes, if it has flows by then.
+A second sweep follows when its lease comes. At first that was skipped for an address with no live flow, and a tester (a model) showed that a
+connection which had been idle for two hours then reached the next holder. By reading, a step back to 0.6.0 between the two sweeps skips it too.
 
 | Not chosen | Why |
 |---|---|
@@ -27,5 +28,5 @@ It now runs the daemon's own `Holders`, so the explorer covers this too. Two exp
 
 **Cost.** One more walk of a border's connections for each batch of leases that follow their locations. It was not timed.
 
-**Tests.** `BorderTables`, `Succession`, and the squatter's test in `test_next_holder.py`. The other test there of a phone from beyond a split held before too,
+**Tests.** `BorderTables`, `Succession`, and the tests of a squatter and of a long idle connection in `test_next_holder.py`. The other test there of a phone from beyond a split held before too,
 and guards the sweep that spares named flows.

@@ -7,7 +7,7 @@ from typing import Iterator
 
 import pytest
 
-from rig import GATEWAY, POOL, Capture, Network, Phone, holds_for, wait_for
+from rig import GATEWAY, POOL, Capture, Network, Phone, Router, holds_for, wait_for
 from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet, open_uplink
 from rig.providers import DNS_QUERY, connect, family_of
 from test_beside_other_settings import ip
@@ -196,14 +196,26 @@ def test_a_phone_from_beyond_a_split_is_reached_at_an_address_that_a_squatter_ha
         wait_for("a datagram to come in", reached, 12)
 
 
+def lamp_across_a_split(net: Network, lamp: Router) -> Router:
+    home = net.router("home", True, ipv6=POOL6, lease_s=300)
+    net.link(lamp, home).cut()
+    net.start(home)
+    return home
+
+
+def walk_over_with(net: Network, address: str, home: Router, lamp: Router) -> Phone:
+    phone = net.phone("second", home)
+    phone.claim(address, home)
+    assert phone.lease(renew=True, wish=address) == address
+    phone.roam(lamp)
+    return phone
+
+
 @pytest.mark.long
 def test_a_phone_from_beyond_a_split_has_its_own_connections_and_none_of_the_last_holders(net: Network) -> None:
     server, border, lamp = district(net, lease_s=16)
-    home = net.router("home", True, ipv6=POOL6, lease_s=300)
-    split = net.link(lamp, home)
-    split.cut()
-    net.start(home)
-    first, second = online_phone(net, border, lamp), net.phone("second", home)
+    home = lamp_across_a_split(net, lamp)
+    first = online_phone(net, border, lamp)
     with contextlib.ExitStack() as stack:
         def open_connection(phone: Phone) -> Pair:
             near, far = connect(server, SERVER, phone)
@@ -211,15 +223,13 @@ def test_a_phone_from_beyond_a_split_has_its_own_connections_and_none_of_the_las
 
         _, firsts = open_connection(first)
         let_lease_end(first, border, lamp, 0.1)
-        second.claim(first.address, home)
-        assert second.lease(renew=True, wish=first.address) == first.address
-        second.roam(lamp)
+        second = walk_over_with(net, first.address, home, lamp)
         frames = Capture(second)
         second.wait_to_ping(SERVER)
         seconds = [open_connection(second)]
         firsts.send(b"for the first")
         assert_carries(seconds, b"on credit")
-        split.mend()
+        net.links[-1].mend()
         wait_for("the border to have the lease", lambda: bool(border.ctl("leases")))
         holds_for("nothing else arrives", lambda: not frames.received(b"for the first"), 3)
         assert_carries(seconds, b"news")
@@ -245,3 +255,29 @@ def test_a_next_holder_gets_nothing_of_the_last_ones_though_the_borders_run_is_f
         frames = Capture(second)
         far.send(b"for the first")
         holds_for("nothing arrives", lambda: not frames.received(b"for the first"), 5)
+
+
+@pytest.mark.long
+def test_a_quiet_phone_from_beyond_a_split_gets_nothing_of_a_connection_that_is_long_idle(net: Network) -> None:
+    server, border, lamp = district(net, lease_s=16)
+    home = lamp_across_a_split(net, lamp)
+    net.give_access(border)
+    first = online_phone(net, border, lamp)
+    # At the border itself a phone's flows name it, so the first sweep spares this one.
+    first.roam(border)
+    near, far = connect(server, SERVER, first)
+    with near, far:
+        let_lease_end(first, border, lamp, 20)
+        second = walk_over_with(net, first.address, home, lamp)
+        second.ask_for_gateway()
+        frames = Capture(second)
+        holds_for("its lease is unknown", lambda: not border.ctl("leases"), 2)
+        # By this the daemon reads how long a connection has been idle.
+        timeout = "net.netfilter.nf_conntrack_tcp_timeout_established"
+        border.sysctl(timeout, int(border.run("sysctl", "-n", timeout)) + 8000)
+        holds_for("it, through a sweep", lambda: not border.ctl("leases"), 5)
+        net.links[-1].mend()
+        wait_for("the border to have the lease", lambda: bool(border.ctl("leases")))
+        holds_for("it stays", lambda: bool(border.ctl("leases")), 2)
+        far.send(b"for the first")
+        holds_for("nothing arrives", lambda: not frames.received(b"for the first"), 2)

@@ -57,10 +57,10 @@ void Holders::review(Time now, const Router& router, Duration lease, Ipv4 addres
   // A location outlasts its phone's visit, and would fill again a note that has been cleared.
   if (const auto shown = leased || seen || noted.tag != 0 ? router.holder(address) : std::nullopt) {
     const Succession step{noted, *shown};
-    if (step.changes_hands() || (step.changes_note() && noted.tag != 0 && bindings_.idle(address))) {
-      successions_.emplace(address, step);
-    } else if (step.changes_note()) {
+    if (noted.tag == 0) {
       set_holder(address, *shown);
+    } else if (step.changes_note()) {
+      successions_.emplace(address, step);
     }
   }
   const bool sure = leased && !successions_.contains(address);

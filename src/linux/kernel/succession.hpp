@@ -14,9 +14,7 @@ inline uint32_t sender_tag_of(const Holder& holder) {
 // the noted phone's unless it names its sender, so all others' flows must end before the note changes.
 struct Succession {
   // Whether the note is wrong, or lacks what the table can tell.
-  bool changes_note() const {
-    return noted.tag == 0 || changes_hands() || (noted.phone == Mac{} && shown.phone != Mac{});
-  }
+  bool changes_note() const { return changes_hands() || (noted.phone == Mac{} && shown.phone != Mac{}); }
   bool changes_hands() const { return noted.differs_from(shown); }
 
   // `sender` is the bpf::sender_tag() that a flow names, or 0.
