@@ -4,7 +4,7 @@
 
 **Cause.** A start waited for whatever any neighbour offered, and nothing noticed a link that could not bring it. The wait for opening links was bounded for each meeting, and faint neighbours are met again and again.
 
-**Fix.** The wait for links ends 3.5 s after the start or the wake. Requests that keep being repeated make the router try the link with [padded packets](../../docs/mesh.md#long-frames), and a link that loses those is down until one arrives.
+**Fix.** The wait for links ends 3.5 s after the start or the wake. Requests that keep being repeated make the router try the link with [padded packets](../../docs/mesh.md#long-and-wrapped-frames), and a link that loses those is down until one arrives.
 Merely ceasing to wait would have served from a table that is behind a router in reach.
 
 **Guessed wrongly.** Counting timeouts of pulls is not enough, since the short last message of an answer arrives and ends the request.

@@ -4,7 +4,7 @@
 
 **Cause.** Only Hellos and probes measured a link, and they are short.
 
-**Fix.** A link that carries phones' packets is tried with a [padded packet](../../docs/mesh.md#long-frames) every 10 s, and becomes dear if it loses most of those.
+**Fix.** A link that carries phones' packets is tried with a [padded packet](../../docs/mesh.md#long-and-wrapped-frames) every 10 s, and becomes dear if it loses most of those.
 
 **Cost.** 160 bytes a second on each link in use. With the other fixes to links, control traffic in three storms of 200 routers rose from 5.5-5.9% to 6.0-6.2%.
 

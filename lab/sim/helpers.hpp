@@ -171,6 +171,12 @@ inline long call(Id<BPF_FUNC_skb_adjust_room>, __sk_buff* frame, int32_t growth,
   return resize_at(frame, mode == BPF_ADJ_ROOM_NET ? headers : ETH_HLEN, growth);
 }
 
+// Only from IPv4 to IPv6.
+inline long call(Id<BPF_FUNC_skb_change_proto>, __sk_buff* frame, uint64_t protocol, uint64_t /*flags*/) {
+  frame->protocol = protocol;
+  return resize_at(frame, ETH_HLEN, 20);
+}
+
 inline long call(Id<BPF_FUNC_skb_change_head>, __sk_buff* frame, uint32_t growth, uint64_t /*flags*/) {
   return resize_at(frame, 0, growth);
 }

@@ -7,10 +7,10 @@
 
 namespace tidemesh::babel {
 
-// Whether a neighbour's long frames of one size arrive. A link that loses only those, as a weak radio or a
-// tunnel with a small path MTU does, looks clean to Hellos and probes.
+// Whether a neighbour's frames with one kind of cargo arrive. A weak radio or a narrow tunnel may lose only
+// long frames, and a switch only those with an IP option. Such a link looks clean to Hellos and probes.
 //
-// The neighbour sends pairs: a padded frame, and then a bare one. Only a bare one that comes alone counts
+// The neighbour sends pairs: a laden frame, and then a bare one. Only a bare one that comes alone counts
 // against the link, so neither plain loss nor a busy neighbour is taken for this fault.
 class FrameGauge {
  public:
@@ -36,7 +36,7 @@ class FrameGauge {
     if (ask_at_ == kNever || (hurry && !fails_)) ask_at_ = now;
   }
   // It makes up for `credit` that did not arrive.
-  void on_padded(Time now, double credit) {
+  void on_laden(Time now, double credit) {
     // Plain loss, or a change of order, strikes either frame as often.
     const bool bare_lost = std::exchange(paired_, true);
     missed_ = std::max(missed_ - credit - (bare_lost ? 1 : 0), 0.0);

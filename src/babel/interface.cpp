@@ -31,4 +31,9 @@ void Interface::send(const Ipv6& to, Bytes first, const Chunks& chunks, Urgency 
   } while (next < chunks.size());
 }
 
+void Interface::send_wrapped(const Ipv6& to, Bytes chunk, bool v6) {
+  signer_.begin().put(chunk);
+  context_.host.send_wrapped({id_, to}, signer_.seal(address_, to), v6);
+}
+
 }  // namespace tidemesh::babel

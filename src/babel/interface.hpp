@@ -29,6 +29,8 @@ class Interface {
   size_t safe_room() const { return room() - (kMaxPacket - kSafePacket); }
   // Chunks share a packet only within the safe room. `first` is one more, unless it is empty.
   void send(const Ipv6& to, Bytes first, const Chunks& chunks, Urgency urgency);
+  // As Host::send_wrapped().
+  void send_wrapped(const Ipv6& to, Bytes chunk, bool v6);
 
   // Goes with every Hello once this interface's address is heard as a sender's, to show whose packet that is.
   std::optional<Identity> signature;

@@ -89,26 +89,29 @@ void Link::on_probe(Time now, Time arrived, const Probe& probe) {
 
 void Link::on_gauge(Time now, const Gauge& gauge) {
   if (kind_ != Kind::tidemesh) return;
-  if (gauge.kind == Gauge::kQuestion) pairs_owed_.at(gauge.size) = true;
+  if (gauge.kind == Gauge::kQuestion) pairs_owed_.at(gauge.cargo) = true;
   // The link may be the only way, and carry calls well, so it is not taken down in haste.
-  const bool vital = gauge.size == Gauge::kMessage;
+  const bool vital = gauge.cargo == Gauge::kMessage;
   const int enough = vital ? FrameGauge::kBeyondDoubt : FrameGauge::kEnough;
-  if (gauge.kind == Gauge::kBare) gauges_.at(gauge.size).on_bare(now, enough, vital && now < hurried_until_);
-  if (gauge.kind == Gauge::kPadded) gauges_.at(gauge.size).on_padded(now, credit_for_padded(gauge.size));
+  const bool hurry = vital ? now < hurried_until_ : gauge.cargo != Gauge::kPacket;
+  if (gauge.kind == Gauge::kBare) gauges_.at(gauge.cargo).on_bare(now, enough, hurry);
+  if (gauge.kind == Gauge::kLaden) gauges_.at(gauge.cargo).on_laden(now, credit_for_laden(gauge.cargo));
   if (open_ && narrow()) close(now);
 }
 
-// A link that may be the only way is kept if any message crosses it. One that loses over a ninth of phones'
-// longest packets is weak, but where short frames are lost too, chance alone would often look like that.
-double Link::credit_for_padded(Gauge::Size size) const {
-  if (size == Gauge::kMessage) return FrameGauge::kBeyondDoubt;
+// A link that may be the only way is kept if any message crosses it, and a switch passes every wrapped packet
+// or none. A link that loses over a ninth of phones' longest packets is weak, but where short frames are lost
+// too, chance alone would often look like that.
+double Link::credit_for_laden(Gauge::Cargo cargo) const {
+  if (cargo != Gauge::kPacket) return FrameGauge::kBeyondDoubt;
   return std::clamp(3 * (1 - delivery_of(history_.rxcost())), 1.0 / 8, 1.0);
 }
 
-void Link::on_carried(Time now) {
+void Link::on_carried(Time now, bool has_ipv6) {
   if (now < pair_due_) return;
   pair_due_ = now + kPairInterval;
-  pairs_owed_[Gauge::kPacket] = true;
+  pairs_owed_[Gauge::kPacket] = pairs_owed_[Gauge::kWrappedIpv4] = true;
+  pairs_owed_[Gauge::kWrappedIpv6] = has_ipv6;
 }
 
 void Link::on_hello(const Hello& hello) {

@@ -55,15 +55,16 @@ class Link {
   bool owes_answer() const { return stamp_to_answer_.has_value(); }
   Probe take_probe(Time now);
 
-  FrameGauge& gauge(Gauge::Size size) { return gauges_.at(size); }
+  FrameGauge& gauge(Gauge::Cargo cargo) { return gauges_.at(cargo); }
   // No table can cross the link, so it has no session.
-  bool narrow() const { return kind_ == Kind::tidemesh && gauges_[Gauge::kMessage].fails(); }
-  // Phones' longest packets often do not cross it, so it is as dear as a link can be.
-  bool weak() const { return kind_ == Kind::tidemesh && gauges_[Gauge::kPacket].fails(); }
+  bool narrow() const { return fails(Gauge::kMessage); }
+  bool drops_wrapped() const { return fails(Gauge::kWrappedIpv4) || fails(Gauge::kWrappedIpv6); }
+  // Some of phones' packets do not cross it, so it is as dear as a link can be.
+  bool weak() const { return fails(Gauge::kPacket) || drops_wrapped(); }
   bool weak_there() const { return weak_there_; }
-  // Phones' packets have gone to the neighbour, which is now and then sent a pair unasked.
-  void on_carried(Time now);
-  bool take_pair_owed(Gauge::Size size) { return std::exchange(pairs_owed_.at(size), false); }
+  // Phones' packets have gone to the neighbour, which is now and then sent pairs unasked.
+  void on_carried(Time now, bool has_ipv6);
+  bool take_pair_owed(Gauge::Cargo cargo) { return std::exchange(pairs_owed_.at(cargo), false); }
 
   Time ihu_due() const { return ihu_due_; }
   // Nothing for a neighbour that has long been silent.
@@ -86,12 +87,13 @@ class Link {
   Duration queue(Time now) const { return liveness_.queue(now); }
 
  private:
+  bool fails(Gauge::Cargo cargo) const { return kind_ == Kind::tidemesh && gauges_.at(cargo).fails(); }
   void begin(Time now, Time arrived);
   void fail(Time now);
   void follow_liveness(Time now);
   void hasten_ihus(Time now);
   uint16_t cost_by_hellos(Time now) const;
-  double credit_for_padded(Gauge::Size size) const;
+  double credit_for_laden(Gauge::Cargo cargo) const;
   uint16_t marked(uint16_t rxcost) const;
   void take_txcost(uint16_t marked_rxcost);
   std::optional<Duration> sample(Time arrived, uint16_t stamp);
@@ -125,8 +127,8 @@ class Link {
   uint16_t their_stamp_ = 0;  // the latest
   Time stamp_arrived_;
   bool overtaken_ = false;  // the packet being read was sent before one that has been read
-  std::array<FrameGauge, 2> gauges_;
-  std::array<bool, 2> pairs_owed_{};
+  std::array<FrameGauge, Gauge::kCargoes.size()> gauges_;
+  std::array<bool, Gauge::kCargoes.size()> pairs_owed_{};
   bool weak_there_ = false;  // the neighbour finds the link weak
   Time hurried_until_;       // a router that has started or woken may be waiting for the link
   Time pair_due_ = Time::min();

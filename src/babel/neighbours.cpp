@@ -58,6 +58,7 @@ std::string_view why_foreign(const Identity& theirs, const Identity& ours) {
 std::string_view note_for(const Neighbour& neighbour, Time now) {
   const Link& link = neighbour.link;
   if (link.kind() == Link::Kind::foreign) return neighbour.foreign;
+  if (link.up() && link.drops_wrapped()) return NeighbourView::kDropsWrapped;
   if (link.narrow() || (link.up() && link.weak())) return kNarrow;
   if (link.suspect()) return "suspect";
   if (link.up()) return link.damped(now) ? "flapping" : "";
@@ -493,7 +494,8 @@ void Neighbours::doubt_long_frames(NeighbourId id) {
 }
 
 void Neighbours::on_carried(NeighbourId id) {
-  if (Neighbour* neighbour = stir(id)) neighbour->link.on_carried(context_.now);
+  if (Neighbour* neighbour = stir(id))
+    neighbour->link.on_carried(context_.now, context_.settings.pool.ipv6.has_value());
 }
 
 void Neighbours::on_unanswered(const NextHop& to, bool stopped) {
@@ -613,7 +615,7 @@ Time Neighbours::flush() {
     for (const NeighbourId id : stirred_) {
       Neighbour& neighbour = *slots_[id].neighbour;
       flush_unicast(neighbour);
-      for (const Gauge::Size size : {Gauge::kMessage, Gauge::kPacket}) send_gauges(neighbour, size);
+      for (const Gauge::Cargo cargo : Gauge::kCargoes) send_gauges(neighbour, cargo);
       Time ask = neighbour.link.ask_due();
       if (ask != kNever) ask = std::max(ask, neighbour.interface->airtime.ready_at(now, Use::probes));
       slots_[id].due = std::min(ask, neighbour.link.due());
@@ -663,26 +665,28 @@ Identity Neighbours::identity(const Interface& interface) const {
 }
 
 // Each is a packet of its own. A question needs no wake-up, since a Hello is always due about as soon.
-void Neighbours::send_gauges(Neighbour& neighbour, Gauge::Size size) {
+void Neighbours::send_gauges(Neighbour& neighbour, Gauge::Cargo cargo) {
   const Time now = context_.now;
   Link& link = neighbour.link;
   Interface& interface = *neighbour.interface;
   const auto send = [&](Gauge::Kind kind, Use use) {
     Writer chunk;
-    write(chunk, Gauge{kind, size});
+    write(chunk, Gauge{kind, cargo});
     const size_t for_messages =
         std::max(longest_message(context_.settings) + kMessageOverhead, interface.safe_room());
-    if (kind == Gauge::kPadded)
-      write_padding(chunk, size == Gauge::kMessage ? for_messages : interface.room());
+    if (kind == Gauge::kLaden && cargo <= Gauge::kPacket)
+      write_padding(chunk, cargo == Gauge::kMessage ? for_messages : interface.room());
     interface.airtime.spend(now, use, chunk.size());
-    interface.send(neighbour.at.address, chunk.bytes(), {}, Urgency::urgent);
+    kind == Gauge::kLaden&& cargo > Gauge::kPacket
+        ? interface.send_wrapped(neighbour.at.address, chunk.bytes(), cargo == Gauge::kWrappedIpv6)
+        : interface.send(neighbour.at.address, chunk.bytes(), {}, Urgency::urgent);
   };
   // In this order, a full queue drops the one whose loss is harmless.
-  if (link.take_pair_owed(size) && interface.airtime.ready(now, Use::bulk)) {
-    send(Gauge::kPadded, Use::bulk);
+  if (link.take_pair_owed(cargo) && interface.airtime.ready(now, Use::bulk)) {
+    send(Gauge::kLaden, Use::bulk);
     send(Gauge::kBare, Use::bulk);
   }
-  FrameGauge& gauge = link.gauge(size);
+  FrameGauge& gauge = link.gauge(cargo);
   if (now < gauge.ask_at() || link.kind() != Link::Kind::tidemesh || !neighbour.audible(now) ||
       !interface.airtime.ready(now, Use::requests)) {
     return;

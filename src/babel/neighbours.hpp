@@ -134,7 +134,7 @@ class Neighbours {
   void keep_house();
   Identity identity(const Interface& interface) const;
   void send_probes();
-  void send_gauges(Neighbour& neighbour, Gauge::Size size);
+  void send_gauges(Neighbour& neighbour, Gauge::Cargo cargo);
   void flush_unicast(Neighbour& neighbour);
   void write_ihus(Writer& out, const Interface& interface);
   void write_heard(Writer& out, const Interface& interface) const;

@@ -122,12 +122,15 @@ struct Heard {
   Ipv6 about;
 };
 
-// Finds out whether long frames cross the link. See FrameGauge.
+// Finds out whether the link passes all that it must carry. See FrameGauge.
 struct Gauge {
-  enum Kind : uint8_t { kQuestion, kBare, kPadded };
-  enum Size : uint8_t { kMessage, kPacket };  // the longest of either
+  enum Kind : uint8_t { kQuestion, kBare, kLaden };
+  // The longest message, a phone's longest packet, and a wrapped one of each family.
+  enum Cargo : uint8_t { kMessage, kPacket, kWrappedIpv4, kWrappedIpv6 };
+  static constexpr std::array kCargoes{kMessage, kPacket, kWrappedIpv4, kWrappedIpv6};
+
   Kind kind = kQuestion;
-  Size size = kMessage;
+  Cargo cargo = kMessage;
 };
 
 struct Message {

@@ -120,7 +120,7 @@ class Parser {
         return;
       case kGauge:
         tlvs_.emplace_back(
-            Gauge{static_cast<Gauge::Kind>(in.u8()), in.u8() == 0 ? Gauge::kMessage : Gauge::kPacket});
+            Gauge{static_cast<Gauge::Kind>(in.u8()), Gauge::kCargoes.at(in.u8() % Gauge::kCargoes.size())});
         return;
       case kMessagePart:
       case kMessageEnd:

@@ -119,6 +119,6 @@ void write(Writer& out, const Handed& handed) { Open(out, kHanded)->put(handed.r
 
 void write(Writer& out, const Heard& heard) { Open(out, kHeard)->put(heard.about.bytes); }
 
-void write(Writer& out, const Gauge& gauge) { Open(out, kGauge)->u8(gauge.kind).u8(gauge.size); }
+void write(Writer& out, const Gauge& gauge) { Open(out, kGauge)->u8(gauge.kind).u8(gauge.cargo); }
 
 }  // namespace tidemesh::babel

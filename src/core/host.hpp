@@ -140,6 +140,10 @@ class Host {
 
   // One UDP datagram from and to port 6696. `to` is a neighbour's link-local address, or ff02::1:6.
   virtual void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) = 0;
+  // The same, in a frame that looks to a switch like a phone's wrapped packet of that family.
+  virtual void send_wrapped(const NextHop& to, Bytes packet, bool /*v6*/) {
+    send_mesh(to.interface, to.address, packet, Urgency::urgent);
+  }
   // One whole Ethernet frame.
   virtual void send_access(Bytes frame) = 0;
   virtual void deauthenticate(Mac phone) = 0;

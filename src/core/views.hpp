@@ -30,6 +30,8 @@ struct StatusView {
 };
 
 struct NeighbourView {
+  static constexpr std::string_view kDropsWrapped = "drops packets with IP options";
+
   NextHop at;
   bool up = false;
   bool tidemesh = false;

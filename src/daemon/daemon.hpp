@@ -32,6 +32,9 @@ class Daemon final : Host, os::Interfaces::Listener {
   Forwarding& forwarding() override { return kernel_.forwarding; }
   ExitTables& exit_tables() override { return kernel_.exits; }
   void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) override;
+  void send_wrapped(const NextHop& to, Bytes packet, bool v6) override {
+    if (!mesh_.send_wrapped(to, packet, v6)) ++unsent_mesh_;
+  }
   void send_access(Bytes frame) override;
   void deauthenticate(Mac phone) override;
   void spare(Mac phone) override { access_points_.spare(phone); }

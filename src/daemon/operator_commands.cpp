@@ -151,6 +151,12 @@ void OperatorCommands::add_to_status(Json& status) {
       std::ranges::count_if(state.borders.all(), [](const mesh::Borders::Entry& entry) {
         return entry.anchor && entry.upstream.best() == Upstream::working;
       });
+  for (const NeighbourView& each : std::as_const(router_).neighbours()) {
+    if (each.note != NeighbourView::kDropsWrapped) continue;
+    status["faults"].push_back(fmt::format("the link from {} on {} {}, which phones' packets have",
+                                           to_string(each.at.address),
+                                           config_.interfaces.mesh.at(each.at.interface), each.note));
+  }
   if (state.border.turned_away()) status["faults"].push_back(too_many_borders());
   for (const std::string& fault :
        membership_faults(state.records, state.installation.public_key(), state.installation.has_uplink))

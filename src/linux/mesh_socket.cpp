@@ -8,6 +8,7 @@
 
 #include "access/wire.hpp"
 #include "babel/wire.hpp"
+#include "linux/bpf/wrapped.hpp"
 #include "linux/io/faults.hpp"
 
 namespace tidemesh::os {
@@ -33,6 +34,32 @@ void accept_only(const Fd& socket, Urgency urgency) {
                  BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, 4),
                  BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0x600 | kRoutineTrafficClass, 0, 1),
                  BPF_STMT(BPF_RET | BPF_K, routine), BPF_STMT(BPF_RET | BPF_K, ~routine)});
+}
+
+// What the urgent socket would send, or that with a stamp.
+Buffer in_ipv6(const Ipv6& from, const Ipv6& to, Bytes packet, bool wrapped) {
+  const size_t length = 8 + packet.size();
+  Writer udp;
+  udp.u16(babel::kPort).u16(babel::kPort).u16(length);
+  const uint16_t sum = access::checksum(
+      {from.bytes, to.bytes, Writer().u32(length).u32(access::kUdp).bytes(), udp.bytes(), packet});
+  Writer ip;
+  ip.u32(0x6000'0000 | IPTOS_CLASS_CS6 << 20).u16(length + (wrapped ? bpf::kWrappingBytes : 0));
+  ip.u8(wrapped ? uint8_t{IPPROTO_DSTOPTS} : access::kUdp).u8(1).put(from.bytes).put(to.bytes);
+  if (wrapped) ip.u32(access::kUdp << 24 | bpf::kFraming6).u32(bpf::Wrapping::kStamped);
+  return ip.put(udp.bytes()).u16(sum == 0 ? 0xffff : sum).put(packet).take();
+}
+
+// The neighbour's mesh_in takes the IPv6 packet out again.
+Buffer in_stamped_ipv4(Bytes ipv6) {
+  constexpr uint32_t kLinkLocal = 0xa9fe0101;
+  Writer before;
+  before.u8(0x47).u8(IPTOS_CLASS_CS6).u16(bpf::kCarrierBytes + ipv6.size()).u32(IP_DF).u8(1).u8(access::kUdp);
+  Writer after;
+  after.u32(kLinkLocal).u32(bpf::kCarrierGroup).u32(bpf::kFraming4).u32(bpf::Wrapping::kStamped);
+  const uint16_t sum = access::checksum({before.bytes(), after.bytes()});
+  before.u16(sum).put(after.bytes()).u16(babel::kPort).u16(babel::kPort).u16(8 + ipv6.size()).u16(0);
+  return before.put(ipv6).take();
 }
 
 }  // namespace
@@ -116,23 +143,23 @@ void MeshSocket::on_datagram(const Datagram& datagram) {
   handler_(datagram.arrived, from, std::bit_cast<Ipv6>(datagram.to.ipi6_addr), datagram.bytes);
 }
 
-// As the urgent socket would, but past the kernel's table of neighbours.
-bool MeshSocket::send_frame(const MeshLink& link, const Mac& mac, const Ipv6& to, Bytes packet) {
-  const size_t length = 8 + packet.size();
-  Writer udp;
-  udp.u16(babel::kPort).u16(babel::kPort).u16(length);
-  const uint16_t sum = access::checksum(
-      {link.address.bytes, to.bytes, Writer().u32(length).u32(access::kUdp).bytes(), udp.bytes(), packet});
-  Writer ip;
-  ip.u32(0x6000'0000 | IPTOS_CLASS_CS6 << 20).u16(length).u8(access::kUdp).u8(1);
-  ip.put(link.address.bytes).put(to.bytes).put(udp.bytes()).u16(sum == 0 ? 0xffff : sum).put(packet);
-  sockaddr_ll address{.sll_family = AF_PACKET,
-                      .sll_protocol = htons(ETH_P_IPV6),
-                      .sll_ifindex = link.index,
-                      .sll_halen = ETH_ALEN};
+// Past the kernel's table of neighbours.
+bool MeshSocket::send_frame(const MeshLink& link, const Mac& mac, uint16_t type, Bytes packet) {
+  sockaddr_ll address{
+      .sll_family = AF_PACKET, .sll_protocol = htons(type), .sll_ifindex = link.index, .sll_halen = ETH_ALEN};
   std::ranges::copy(mac.bytes, address.sll_addr);
-  return sendto(frames_.fd().get(), ip.bytes().data(), ip.bytes().size(), 0,
+  return sendto(frames_.fd().get(), packet.data(), packet.size(), 0,
                 reinterpret_cast<const sockaddr*>(&address), sizeof address) >= 0;
+}
+
+// No switch looks inside a tunnel that has no Ethernet header.
+bool MeshSocket::send_wrapped(const NextHop& to, Bytes packet, bool v6) {
+  const std::optional<MeshLink>& link = next_hops_.link(to.interface);
+  const Mac mac = next_hops_.address_of(to).mac;
+  if (!link || mac == Mac{}) return send(to.interface, to.address, packet, Urgency::urgent);
+  const Buffer ipv6 = in_ipv6(link->address, to.address, packet, v6);
+  return v6 ? send_frame(*link, mac, ETH_P_IPV6, ipv6)
+            : send_frame(*link, mac, ETH_P_IP, in_stamped_ipv4(ipv6));
 }
 
 bool MeshSocket::send(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) {
@@ -142,7 +169,8 @@ bool MeshSocket::send(InterfaceId interface, const Ipv6& to, Bytes packet, Urgen
     netlink_.flush();
   } else {
     const auto [by_kernel, by_frame] = next_hops_.prepare({interface, to});
-    const bool sent = by_frame && send_frame(*link, *by_frame, to, packet);
+    const bool sent =
+        by_frame && send_frame(*link, *by_frame, ETH_P_IPV6, in_ipv6(link->address, to, packet, false));
     if (!by_kernel) return sent;  // it would ask for the address, and take anyone's word for it
   }
   const in6_pktinfo from{std::bit_cast<in6_addr>(link->address), static_cast<unsigned>(link->index)};

@@ -18,6 +18,8 @@ class MeshSocket {
 
   void set_link(InterfaceId interface, const std::optional<MeshLink>& link);
   bool send(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency);
+  // As Host::send_wrapped().
+  bool send_wrapped(const NextHop& to, Bytes packet, bool v6);
   // Within Router::routine_wait(). It goes before the handlers, since an urgent packet may build on these.
   void read_routine() { read(routine_); }
   // The packets for which a socket had no room.
@@ -26,7 +28,7 @@ class MeshSocket {
  private:
   void read(DatagramSocket& socket);
   void on_datagram(const Datagram& datagram);
-  bool send_frame(const MeshLink& link, const Mac& mac, const Ipv6& to, Bytes packet);
+  bool send_frame(const MeshLink& link, const Mac& mac, uint16_t type, Bytes packet);
   bool set_membership(int option, const MeshLink& link);
 
   DatagramSocket& urgent_;

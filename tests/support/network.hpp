@@ -60,6 +60,7 @@ struct Packet {
   Ipv6 to;
   Buffer bytes;
   Urgency urgency = Urgency::urgent;
+  std::optional<bool> wrapped_as_ipv6;
 };
 
 // Keeps what a router does to the world.
@@ -69,6 +70,10 @@ class RecordingHost : public Host, public Forwarding {
   ExitTables& exit_tables() override { return exits; }
   void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) override {
     outbox.push_back({0, interface, to, Buffer(packet.begin(), packet.end()), urgency});
+  }
+  void send_wrapped(const NextHop& to, Bytes packet, bool v6) override {
+    Host::send_wrapped(to, packet, v6);
+    outbox.back().wrapped_as_ipv6 = v6;
   }
   void send_access(Bytes) override {}
   size_t replay(const Departure&, const NextHop&) override { return 0; }

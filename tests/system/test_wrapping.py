@@ -205,3 +205,26 @@ def test_wrapped_packets_cross_a_tunnel_whose_path_is_narrower_than_it(net: Netw
                    f"route add 172.20.0.{3 - own} dev to-{peer} mtu 1400\n")
     street.start()
     street.assert_carries_tcp()
+
+
+@pytest.mark.parametrize("address, match", [(SERVER, "ip hdrlength > 5"), (SERVER6, "ip6 nexthdr 60")])
+def test_a_switch_that_drops_wrapped_packets_is_named_and_avoided(net: Network, address: str,
+                                                                  match: str) -> None:
+    border = add_border(net, add_internet(net), **SETTINGS)
+    lamp, relay = (net.router(name, True, **SETTINGS) for name in ["lamp", "relay"])
+    net.radio(border, lamp)
+    net.link(border, relay)
+    net.link(relay, lamp)
+    net.air.nft("table bridge switch { chain options { type filter hook forward priority 0;"
+                f' iifname "ch-*" {match} drop; }}; }}')
+    net.start(border, lamp, relay)
+    phone = served_phone(net, lamp)
+
+    def faults() -> list[str]:
+        return [fault for router in [border, lamp] for fault in router.ctl("status")["faults"]]
+
+    phone.wait_to_ping(address)
+    wait_for("a fault", lambda: phone.pings(address) and faults())
+    assert all("on mesh0 drops packets with IP options" in fault for fault in faults())
+    net.air.nft("delete table bridge switch")
+    wait_for("the fault to end", lambda: not faults())

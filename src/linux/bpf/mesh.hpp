@@ -19,6 +19,16 @@ INLINE void note_sender(__sk_buff* frame, const Packet& packet) {
   store(frame, ETH_HLEN, start, BPF_F_RECOMPUTE_CSUM);
 }
 
+// Takes a daemon's packet out of its IPv4 datagram, and brings it in again.
+INLINE int unload_carrier(__sk_buff* frame) {
+  constexpr __u16 kIpv6 = swapped<__u16>(ETH_P_IPV6);
+  constexpr int kGrowth = sizeof(ipv6hdr) - sizeof(iphdr);
+  const bool unloaded = helper<BPF_FUNC_skb_change_proto>(frame, __u64{kIpv6}, __u64{0}) == 0 &&
+                        make_room(frame, -kGrowth - kCarrierBytes, BPF_ADJ_ROOM_MAC) &&
+                        store(frame, 2 * ETH_ALEN, __u16{kIpv6});
+  return unloaded ? helper<BPF_FUNC_redirect>(frame->ifindex, __u64{BPF_F_INGRESS}) : drop(not_routable);
+}
+
 // Packets that are neither from nor to the pool are the kernel's.
 extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
   Packet packet;
@@ -32,6 +42,8 @@ extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
   if (packet.v6 && ethernet && on_link && packet.port(frame) == kBabelPort) note_sender(frame, packet);
   // It may be for an interface that shares the cable. No router sends a phone's packet that way.
   if (ethernet && frame->pkt_type != PACKET_HOST) return kPass;
+  if (ethernet && !packet.v6 && packet.wrapped && packet.destination.words[3] == swapped(kCarrierGroup))
+    return unload_carrier(frame);
   const bool from_phone = index_of(packet, packet.source) != kOutside;
   if (!from_phone && index_of(packet, packet.destination) == kOutside) return kPass;
   if (to_management(packet)) return drop(management);

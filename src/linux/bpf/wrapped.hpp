@@ -70,5 +70,8 @@ inline constexpr __u32 kTourFraming6 = (kTourBytes / 8 - 1) << 16 | 0x1e << 8 | 
 inline constexpr int kDetourBytes = 24;
 inline constexpr __u32 kDetourFraming4 = 158U << 24 | kDetourBytes << 16;
 inline constexpr __u32 kDetourFraming6 = (kDetourBytes / 8 - 1) << 16 | 0x1e << 8 | (kDetourBytes - 4);
+// To try a link, a daemon's packet travels in a stamped IPv4 datagram, which is for Babel's group.
+inline constexpr __u32 kCarrierGroup = 0xe000006f;
+inline constexpr int kCarrierBytes = 20 + kWrappingBytes + 8;
 
 }  // namespace tidemesh::bpf

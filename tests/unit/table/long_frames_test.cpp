@@ -108,6 +108,37 @@ TEST(LongFrames, ALongPathThatLosesOnlyTheLongestKeepsItsRoutes) {
   }));
 }
 
+TEST(WrappedFrames, ALinkThatDropsThoseOfEitherFamilyIsALastResortUntilItIsMended) {
+  Settings settings = default_settings();
+  settings.pool.ipv6 = parse_prefix("2001:db8::/40");
+  for (const bool v6 : {false, true}) {
+    TableNetwork net(2, 1, settings);
+    net.admits = [&](const Packet& packet) { return packet.sender != 0 || packet.wrapped_as_ipv6 != v6; };
+    net.link(0, 1);
+    net.run(5s);
+    carry(net, 1s);
+    for (const size_t end : {0, 1}) EXPECT_GT(net.peek(end).speaker.cost(0), babel::kPoorCost);
+    EXPECT_EQ(net.peek(1).speaker.neighbours().at(0).note, NeighbourView::kDropsWrapped);
+    net.admits = [](const Packet&) { return true; };
+    net.run(5s);
+    for (const size_t end : {0, 1}) EXPECT_LT(net.peek(end).speaker.cost(0), babel::kPoorCost);
+    EXPECT_EQ(net.counted("neighbour_downs"), 0);
+  }
+}
+
+TEST(WrappedFrames, PlainLossIsNotTakenForTheirs) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    TableNetwork net(2, seed);
+    Random random(seed);
+    net.admits = [&](const Packet&) { return random.chance(0.7); };
+    net.link(0, 1);
+    for (int second = 0; second < 200; ++second) {
+      carry(net, 1s);
+      ASSERT_NE(net.peek(1).speaker.neighbours().at(0).note, NeighbourView::kDropsWrapped) << seed;
+    }
+  }
+}
+
 // How often a link that passes one long frame in eight is taken down while a table crosses it.
 uint64_t downs_of_a_noisy_link(Duration age) {
   uint64_t downs = 0;
