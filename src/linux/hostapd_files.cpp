@@ -12,8 +12,6 @@
 namespace tidemesh::os {
 namespace {
 
-constexpr std::string_view kProgram = "hostapd";
-
 std::vector<std::string> matching(const std::vector<std::string>& patterns) {
   std::vector<std::string> paths;
   for (const std::string& pattern : patterns) {
@@ -31,7 +29,7 @@ std::vector<HostapdFile> files_in_use(const std::vector<std::string>& others) {
   std::vector<HostapdFile> files;
   for (const std::string& process : matching({"/proc/[1-9]*/"})) {
     // To read a command line can wait for its process's memory.
-    if (!read_text_if_there(process + "comm").starts_with(kProgram)) continue;
+    if (read_text_if_there(process + "comm") != "hostapd\n") continue;
     for (const auto& [path, interface] : files_in_command(read_text_if_there(process + "cmdline"))) {
       files.push_back({path.starts_with('/') ? path : fmt::format("{}cwd/{}", process, path), interface});
       for (const std::string& other : others) {

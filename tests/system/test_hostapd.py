@@ -190,10 +190,12 @@ def test_a_radio_is_judged_by_the_file_that_hostapd_has_read(net: Network) -> No
         router.stop()
         router.start()
         wait_for("attachment", lambda: any(each["attached"] for each in router.ctl("status")["hostapd"]))
-        wait_for("a verdict", lambda: router.run("hostapd_cli -s /run -i wlan0 deny_acl show").strip())
+        wait_for("a verdict", lambda: "VLAN_ID" in router.run("hostapd_cli -s /run -i wlan0 deny_acl SHOW"))
         return list(router.ctl("status")["faults"])
 
     write("ap_isolate=1  # keep visitors apart")
+    # Its command line looks like one of hostapd's.
+    router.spawn("events", "hostapd_cli", "-r", "-s/run", "-i", "wlan0", "-a", "/usr/bin/ldd")
     hostapd = router.spawn("hostapd", "hostapd", "-i", "wlan0", own)
     assert not faults_of_next_daemon()
     write("interface=wlan0")

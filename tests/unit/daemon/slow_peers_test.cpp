@@ -54,7 +54,7 @@ TEST_F(SlowPeers, EveryDeauthenticationReachesABusyHostapd) {
   hostapd.look_at({folder_ + "wlan0"}, true);
   const Time now = os::now();
   hostapd.poll(now);
-  std::vector<std::string> expected{"STATUS", "PING", "ATTACH"};
+  std::vector<std::string> expected{"STATUS", "PING", "DENY_ACL SHOW", "ATTACH"};
   for (uint16_t i = 0; i < 1000; ++i) {
     const Mac phone{{2, 0, 0, 0, static_cast<uint8_t>(i >> 8), static_cast<uint8_t>(i)}};
     hostapd.deauthenticate(phone);
