@@ -89,6 +89,7 @@ void Link::on_probe(Time now, Time arrived, const Probe& probe) {
 
 void Link::on_gauge(Time now, const Gauge& gauge) {
   if (kind_ != Kind::tidemesh) return;
+  const bool dropped = drops_wrapped();
   if (gauge.kind == Gauge::kQuestion) pairs_owed_.at(gauge.cargo) = true;
   // The link may be the only way, and carry calls well, so it is not taken down in haste.
   const bool vital = gauge.cargo == Gauge::kMessage;
@@ -96,6 +97,7 @@ void Link::on_gauge(Time now, const Gauge& gauge) {
   const bool hurry = vital ? now < hurried_until_ : gauge.cargo != Gauge::kPacket;
   if (gauge.kind == Gauge::kBare) gauges_.at(gauge.cargo).on_bare(now, enough, hurry);
   if (gauge.kind == Gauge::kLaden) gauges_.at(gauge.cargo).on_laden(now, credit_for_laden(gauge.cargo));
+  if (drops_wrapped() != dropped) hasten_ihus(now);
   if (open_ && narrow()) close(now);
 }
 
