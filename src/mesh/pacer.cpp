@@ -27,8 +27,10 @@ constexpr Duration kTarget = 5ms;
 constexpr double kLeastOnDoubt = 0.85;
 constexpr Duration kLongQueue = 20ms;
 constexpr Duration kFullQueue = 50ms;
-// Only a full queue takes it below this one.
-constexpr double kLight = 1.0 / 8;
+// Only a full queue takes it below this one. But a link of under kVerySlowKbps, whose every frame looks like
+// a queue, is paced by the rules for a light load at any share.
+constexpr double kLightShare = 1.0 / 8;
+constexpr double kVerySlowKbps = 250;
 // In bytes a second. The routers' own messages would fill a slower link.
 constexpr double kSlowestLink = 2000;
 // A link that has slowed fails this soon after it comes back, or after a cut. One that only faded does not.
@@ -70,13 +72,14 @@ void Pacer::restore(const Preserved& preserved) {
 void Pacer::add(NeighbourId neighbour, RouterId id) {
   const NextHop hop = speaker_.next_hop(neighbour);
   Pace& pace = paces_[neighbour] = {.id = id, .hop = hop, .seen = context_.host.forwarding().traffic(hop)};
+  pace.light = light_share();
   pace.up_at = pace.seen_at = pace.cut_at = pace.echoed_at = context_.now;
   const auto same_link = [&](const Earlier& each) {
     return each.interface == hop.interface && id.continues(each.neighbour);
   };
   if (const auto found = std::ranges::find_if(earlier_, same_link); found != earlier_.end()) {
     // The configured rate would at once overfill a very slow link again.
-    if (found->capacity > pace.capacity || (found->capacity > 0 && found->capacity < kLight))
+    if (found->capacity > pace.capacity || (found->capacity > 0 && found->capacity < pace.light))
       pace.capacity = std::min<double>(found->capacity, kMost);
     pace.base = found->base;
     earlier_.erase(found);
@@ -92,7 +95,7 @@ void Pacer::remove(NeighbourId neighbour) {
     // Packets still follow their trails, and would keep the queue too full for the link to come back.
     context_.host.forwarding().pace(pace.hop, std::lround(1e9 / kSlowestLink));
     if (pace.cut_at > context_.now - kRelapse)
-      pace.capacity = std::max(std::min(pace.capacity, kLight) / 2, pace.least());
+      pace.capacity = std::max(std::min(pace.capacity, pace.light) / 2, pace.least());
   }
   earlier_.push_back({pace.preserved(), pace.base});
   paces_.erase(neighbour);
@@ -107,7 +110,7 @@ Duration Pacer::interval(const Pace& pace) const {
   const bool rising = pace.prompt_echoes > 0 && pace.limited_at > context_.now - usual_interval() - kInterval;
   if (rising) return kInterval;
   return std::max({usual_interval(), pace.least_gap,
-                   pace.capacity < kLight ? pace.frame_time(pace.capacity) / 2 : Duration{}});
+                   pace.capacity < pace.light ? pace.frame_time(pace.capacity) / 2 : Duration{}});
 }
 
 // On a long link an echo is always on its way, and a daemon that is late has said nothing else either.
@@ -122,6 +125,10 @@ double Pacer::bytes_per_second(NeighbourId neighbour) const {
   return context_.settings.link_kbps * 125.0 * std::max(speaker_.delivery(neighbour), 0.25);
 }
 
+double Pacer::light_share() const {
+  return std::max(kLightShare, kVerySlowKbps / context_.settings.link_kbps);
+}
+
 void Pacer::Pace::follow_backlog(const Echoed& echoed, bool lost) {
   if (wait <= kFullQueue) backlog = {.first = echoed};
   backlog.overflowed |= lost;
@@ -131,7 +138,7 @@ void Pacer::Pace::follow_backlog(const Echoed& echoed, bool lost) {
     backlog.delivered = 1e6 * (echoed.received - first.received) / span_us;
 }
 
-double Pacer::Pace::least() const { return std::min(kLight, kSlowestLink / bytes_per_second); }
+double Pacer::Pace::least() const { return std::min(light, kSlowestLink / bytes_per_second); }
 
 Duration Pacer::Pace::frame_time(double share) const {
   return 1us * std::lround(1e6 * kFrameBytes / (std::max(share, least()) * bytes_per_second));
@@ -147,18 +154,19 @@ bool Pacer::Pace::stifled() const {
 
 // On a very slow link an echo waits for half a frame even with no queue.
 Duration Pacer::Pace::aim() const {
-  if (capacity < kLight) return std::max(kLongQueue, frame_time(phones) / 2);
+  if (capacity < light) return std::max(kLongQueue, frame_time(phones) / 2);
   return capacity < kLeastOnDoubt ? kLongQueue : kTarget;
 }
 
 void Pacer::apply(NeighbourId neighbour, Pace& pace) {
   pace.bytes_per_second = bytes_per_second(neighbour);
+  pace.light = light_share();
   if (!pace.unanswered.empty()) pace.heard_at = speaker_.heard(neighbour);
   double share = std::max({pace.capacity - pace.control, pace.capacity / 4, pace.least()});
   // A queue that overflows drops the echoes too. But silence after a short wait is only a late daemon.
   if (pace.stifled() || (pace.wait > kFullQueue && pace.unanswered.size() > 3 && !pace.plateau.lossless())) {
     // Even a light load may be more than this link carries.
-    const double least = std::max(std::min(share, kLight) / (pace.stifled() ? 4 : 1), pace.least());
+    const double least = std::max(std::min(share, pace.light) / (pace.stifled() ? 4 : 1), pace.least());
     share = std::max(std::ldexp(share, 3 - static_cast<int>(pace.unanswered.size())), least);
   }
   const double wanted = std::max(1e9 / (share * pace.bytes_per_second), 1.0);
@@ -228,7 +236,7 @@ void Pacer::look(NeighbourId neighbour, Pace& pace) {
 
 // A link that had only faded would be down by now, so this one's queue drops every echo.
 void Pacer::choke(NeighbourId neighbour, Pace& pace) {
-  pace.capacity = std::max(std::min(pace.capacity, kLight) / 2, pace.least());
+  pace.capacity = std::max(std::min(pace.capacity, pace.light) / 2, pace.least());
   pace.cut_at = context_.now;
   links_.on_full_queue(neighbour, context_.now, pace.control);
   context_.count("mesh.pace_cuts");
@@ -262,15 +270,16 @@ void Pacer::on_echoed(NeighbourId neighbour, const Echoed& echoed) {
   Pace& pace = paces_.at(neighbour);
   if (sent < pace.up_at) return;
   Duration held = 0s;
-  bool lost = false;
+  size_t missing = 0;
   std::optional<SentEcho> asked;
   if (const auto echo = std::ranges::find(pace.unanswered, sent, &SentEcho::stamped);
       echo != pace.unanswered.end()) {
     asked = *echo;
     held = echo->left.value_or(sent) - sent;
-    lost = echo != pace.unanswered.begin();
+    missing = echo - pace.unanswered.begin();
     pace.unanswered.erase(pace.unanswered.begin(), echo + 1);
   }
+  const bool lost = missing > 0;
   Duration wait = wait_of(pace, echoed, lost);
   if (asked) wait = less_own_delay(pace, {sent, asked->allowed, asked->passed, echoed.received, wait});
   pace.follow_backlog(echoed, lost);
@@ -285,11 +294,11 @@ void Pacer::on_echoed(NeighbourId neighbour, const Echoed& echoed) {
   const Duration aim = pace.aim();
   if (overflows) {
     pace.wait = kFullQueue + kTarget;
-    adjust(pace, sent, std::max(wait - held, pace.wait), lost);
+    adjust(pace, sent, std::max(wait - held, pace.wait), missing);
   } else if (wait <= aim) {
-    adjust(pace, sent, wait, lost);
+    adjust(pace, sent, wait, missing);
   } else if (wait - held > aim) {
-    adjust(pace, sent, wait - held, lost);
+    adjust(pace, sent, wait - held, missing);
   }
   // No pace can empty a queue that the routers' own messages keep full.
   if (lost && trip + wait - kFullQueue > pace.least_trip && pace.phones < pace.control)
@@ -304,11 +313,13 @@ Duration Pacer::wait_of(Pace& pace, const Echoed& echoed, bool lost) const {
   const Duration drift = (context_.now - std::exchange(base.at, context_.now)) / kClockDrift;
   const Duration over = std::max(1us * static_cast<int32_t>(delay - base.delay.value_or(delay)) - drift, 0us);
   const bool steady = std::chrono::abs(over - base.over) < kTarget;
+  if (std::max(over, base.over) <= kFullQueue)
+    base.step += (std::chrono::abs(over - base.over) - base.step) / 16;
   const bool draining = over + kTarget < std::exchange(base.over, over);
   base.delay = delay - over / 1us;
   base.excused = std::min(base.excused, over);
   // A delay that outlasts so light a load is the link's own, unless a queue overflows.
-  if (pace.carried() <= kLight) {
+  if (pace.carried() <= pace.light) {
     // So few frames pass in one look that `phones` often reads far too low.
     const double load = pace.limited_at > context_.now - kQuietInterval ? pace.capacity : pace.phones;
     if (lost && over > kFullQueue) {
@@ -321,24 +332,30 @@ Duration Pacer::wait_of(Pace& pace, const Echoed& echoed, bool lost) const {
 }
 
 Duration Pacer::less_own_delay(Pace& pace, const Plateau::Sample& sample) const {
-  if (pace.wait <= kFullQueue) pace.unqueued = pace.capacity;
-  if (sample.wait > kFullQueue && !pace.plateau.add(sample)) return sample.wait;
+  // Even jitter spans three of its usual steps.
+  const Duration jitter = std::clamp<Duration>(3 * pace.base.step - Plateau::kLevel, 0s, kFullQueue / 2);
+  if (pace.wait <= kFullQueue && !pace.plateau.begun()) pace.unqueued = pace.capacity;
+  const bool is_long = sample.wait > kFullQueue - (pace.plateau.begun() ? jitter : 0s);
+  if (is_long && !pace.plateau.add(sample, jitter)) return sample.wait;
   pace.plateau = {};
-  if (sample.wait <= kFullQueue) return sample.wait;
+  if (!is_long) return sample.wait;
   pace.base.excused = pace.base.over;
   pace.capacity = std::max(pace.capacity, pace.unqueued);
   return 0s;
 }
 
-void Pacer::adjust(Pace& pace, Time sent, Duration wait, bool lost) {
+void Pacer::adjust(Pace& pace, Time sent, Duration wait, size_t lost) {
   const Duration before = std::exchange(pace.wait, wait);
   const double carried = pace.carried();
-  if (wait > kFullQueue && before <= kFullQueue && carried > kLight) pace.ceiling = carried;
-  if (std::min(wait, before) > kFullQueue) {
-    const bool draining = wait + kLongQueue / 2 < before;
+  if (wait > kFullQueue && before <= kFullQueue && carried > pace.light) pace.ceiling = carried;
+  // Only a queue that overflows both drops a run of echoes and holds up the next, so that needs no second
+  // sign.
+  const bool overflows = lost >= kFewUnanswered && wait > kFullQueue;
+  if (overflows || std::min(wait, before) > kFullQueue) {
+    const bool draining = !overflows && wait + kLongQueue / 2 < before;
     // Phones that send less than the routers, or under one frame in that time, are not keeping up the queue.
-    const bool blameless =
-        carried <= kLight && (pace.phones < pace.control || (wait <= pace.frame_time(pace.phones) && !lost));
+    const bool blameless = carried <= pace.light && (pace.phones < pace.control ||
+                                                     (wait <= pace.frame_time(pace.phones) && lost == 0));
     // The first echo after a cut meets the queue at its longest, so only the second shows whether it drains.
     if (sent < pace.cut_at + interval(pace) || draining || blameless) return;
     // Behind a long queue, or one that drops echoes, the next cut is far off.
@@ -354,7 +371,7 @@ void Pacer::adjust(Pace& pace, Time sent, Duration wait, bool lost) {
   }
   // A pace that holds nothing back has not been put to the test.
   if (pace.limited_at < sent - interval(pace) && wait < kLongQueue) return;
-  const bool low = pace.capacity < kLeastOnDoubt;
+  const bool low = pace.capacity < std::max(kLeastOnDoubt, pace.light);
   double error = 1 - 1.0 * wait / pace.aim();
   // A token bucket shows no wait until it is well overdrawn, so the pace creeps up to the configured rate and
   // past the one that last failed, and gathers speed only beyond them.
@@ -362,15 +379,16 @@ void Pacer::adjust(Pace& pace, Time sent, Duration wait, bool lost) {
   const int most_doublings = pace.capacity < 1.2 || near_ceiling ? 2 : kMostDoublings;
   pace.prompt_echoes = wait < kPrompt ? std::min(pace.prompt_echoes + 1, kSurelyFaster + most_doublings) : 0;
   // A link that is this slow is faulty or shared, and its rate changes quickly.
-  if (low) error = error > 0 ? kLowRise : kLowFall * error;
+  if (low && error < 0) error *= kLowFall;
+  if (pace.capacity < kLeastOnDoubt && error > 0) error = kLowRise;
   const double gain = std::ldexp(kGain, std::max(pace.prompt_echoes - kSurelyFaster, 0));
   // A link that was found to be fast has no configured rate to fall back on.
   const double most_fall = low || pace.capacity > 2 ? 20 : 4;
   // Echoes that pass between two frames have not tried the pace.
   const double most_rise =
       kMostRise *
-      (pace.capacity < kLight ? std::min(1.0 * kInterval / pace.frame_time(pace.capacity), 1.0) : 1);
-  const double least = pace.capacity < kLight || pace.base.over > kFullQueue ? pace.least() : kLight;
+      (pace.capacity < pace.light ? std::min(1.0 * kInterval / pace.frame_time(pace.capacity), 1.0) : 1);
+  const double least = pace.capacity < pace.light || pace.base.over > kFullQueue ? pace.least() : pace.light;
   const double most = std::max(pace.capacity, std::clamp(kMostAboveUse * carried, 1.0, kMost));
   pace.capacity =
       std::clamp(pace.capacity * (1 + std::min(gain * std::max(error, -most_fall), most_rise)), least, most);

@@ -47,6 +47,7 @@ class Pacer {
     std::optional<uint32_t> delay;
     Time at;             // of the last answer
     Duration over{};     // by which that exceeded it
+    Duration step{};     // the usual change of that from one to the next, short of a full queue
     Duration excused{};  // the part of that which is no queue
   };
 
@@ -72,6 +73,7 @@ class Pacer {
     double bytes_per_second = 0;
     // Shares of that rate.
     double capacity = 0.95;
+    double light = 0;
     double ceiling = 1;  // what was last found to fill the link's queue
     double control = 0;
     double bulk = 0;  // a part of `control`
@@ -116,8 +118,9 @@ class Pacer {
   void measure(Pace& pace, const Traffic& traffic) const;
   Duration wait_of(Pace& pace, const Echoed& echoed, bool lost) const;
   Duration less_own_delay(Pace& pace, const Plateau::Sample& sample) const;
-  void adjust(Pace& pace, Time sent, Duration wait, bool lost);
+  void adjust(Pace& pace, Time sent, Duration wait, size_t lost);  // echoes, just before this one
   double bytes_per_second(NeighbourId neighbour) const;
+  double light_share() const;
   void apply(NeighbourId neighbour, Pace& pace);
 
   Context& context_;

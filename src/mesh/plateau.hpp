@@ -21,9 +21,13 @@ class Plateau {
     Duration wait{};
   };
 
-  // Gives whether the wait has turned out to be the link's own delay.
-  bool add(const Sample& sample) {
-    if (!first_ || std::chrono::abs(sample.wait - first_->wait) > kLevel) {
+  static constexpr Duration kLevel = 8ms;
+
+  // Gives whether the wait has turned out to be the link's own delay. Waits may differ by `jitter` more than
+  // on a steady link.
+  bool add(const Sample& sample, Duration jitter) {
+    const Duration level = kLevel + jitter;
+    if (!first_ || std::chrono::abs(sample.wait - first_->wait) > level) {
       first_ = unheld_ = sample;
       return false;
     }
@@ -31,8 +35,10 @@ class Plateau {
     const double spared =
         usual - std::max<double>(sample.allowed - unheld_.allowed, sample.received - unheld_.received);
     if (spared <= 0) unheld_ = sample;
-    return lossless() && spared > kTwoFrames + rate() * Span(2 * kLevel).count();
+    return lossless() && spared > kTwoFrames + rate() * Span(2 * level).count();
   }
+
+  bool begun() const { return first_.has_value(); }
 
   bool lossless() const {
     return rate() > 0 &&
@@ -42,7 +48,6 @@ class Plateau {
  private:
   using Span = std::chrono::duration<double>;
 
-  static constexpr Duration kLevel = 8ms;
   static constexpr double kTwoFrames = 3000;
   // The two ends do not count at quite the same point of the stream.
   static constexpr double kNearlyAll = 0.75;

@@ -9,8 +9,10 @@ namespace tidemesh::bpf {
 
 // A sparse flow has sent no more than this lately (see Usage), which is about 100 kbit/s.
 inline constexpr __u32 kSparseBytes = 1200;
-// Sparse flows pass at once, so their bursts wait in the radio's own queue.
+// Sparse flows pass at once, so their bursts wait in the radio's own queue. On a very slow link that time
+// would not hold two small packets.
 inline constexpr __u64 kSparseBurst = 16'000'000;
+inline constexpr __u64 kSparseBurstBytes = 600;
 // A phone may be so far ahead of its share before drops begin, in time and in bytes. That is enough for one
 // TCP connection to use it all. Drops reach every packet when it is ahead by the range more.
 inline constexpr __u64 kFreeLead = 50'000'000;
@@ -139,7 +141,7 @@ struct Outlet {
     if (small) {
       __u32& all_sparse = usage.of(now, offer.link, offer.phone, ~0U);
       small = all_sparse <= 4 * kSparseBytes;
-      sparse = small && sparse_has_room(now, flow, bytes);
+      sparse = small && sparse_has_room(moment, flow, bytes);
       if (sparse) all_sparse += bytes;
     }
     const Fate fate = sparse ? Fate{Lane::sparse} : admit_bulk(moment, offer, small, usage);
@@ -240,9 +242,10 @@ struct Outlet {
 
   // When sparse flows alone fill the link, the lightest go first, and the rest join the bulk lane while it
   // has room.
-  __attribute__((always_inline)) bool sparse_has_room(__u64 now, __u32 flow, __u32 bytes) const {
+  __attribute__((always_inline)) bool sparse_has_room(const Moment& moment, __u32 flow, __u32 bytes) const {
+    const __u64 burst = greater(kSparseBurst, kSparseBurstBytes * moment.pace);
     const __u64 weight = flow < 2 * bytes ? flow * 192 / bytes : 384;
-    return sparse_empty_at + (kSparseBurst * draw(now) * weight >> 19) <= now + kSparseBurst;
+    return sparse_empty_at + (burst * draw(moment.now) * weight >> 19) <= moment.now + burst;
   }
 
   // What a phone gets of one queue's turns, in 1,024ths. Nothing counts the phones: the wait grows until this
