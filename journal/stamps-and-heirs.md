@@ -72,7 +72,7 @@ The count is only a backstop. The router that a location names published it, and
 location, and the last is the phone's. Only a router that has restarted can lack its own, and until it has caught up it drops those packets.
 The test `Stamps` runs the real programs with every combination of stale, missing and wrong locations and heirs at three routers.
 
-IPv6 that has no room for the wrapping carries only the version, and each router then acts as the one that it names. If that is 0, or two routers have published the same one, only the hop
-limit ends a loop between tables that differ.
+Until [the whole stamp was folded](bugs/stamp-does-not-fit.md), IPv6 that had no room for the wrapping carried only the version, and each router then acted as the one that it named. Only the hop
+limit ended a loop between tables that differ.
 
 A router writes its first will 2 s after it has a neighbour, and another only for a neighbour that the last one lacks. With no heir in reach, packets follow the trail, and a roam waits for the flood.

@@ -136,6 +136,7 @@ class Reader {
     scenario_.link_kbps = fields.whole("link_kbps", 64, 100'000'000).value_or(scenario_.link_kbps);
     scenario_.channel_kbps = fields.whole("channel_kbps", 1, 100'000'000);
     scenario_.nat = fields.flag("nat", false);
+    scenario_.long_probes = fields.flag("long_probes", false);
     scenario_.layer2_updates = fields.flag("layer2_updates", false);
     if (!fields.has("ipv6")) return;
     const auto ipv6 = parse_prefix(fields.text("ipv6"));

@@ -165,6 +165,7 @@ struct Scenario {
   std::optional<uint32_t> channel_kbps;  // all links share one half-duplex channel of this rate
   bool nat = false;                      // each uplink has a provider of its own, which translates IPv4
   bool layer2_updates = false;           // access points send one at each association
+  bool long_probes = false;              // those for phones have each length near the MTU in turn
   std::vector<RouterSpec> routers;
   std::vector<LinkSpec> links;
   std::vector<PhoneSpec> phones;  // the residents, and every phone that a step names

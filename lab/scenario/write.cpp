@@ -122,6 +122,7 @@ void write_scenario(std::ostream& out, const Scenario& scenario) {
   put_unless(header, "link_kbps", scenario.link_kbps, Scenario{}.link_kbps);
   if (scenario.channel_kbps) header["channel_kbps"] = *scenario.channel_kbps;
   put_unless(header, "nat", scenario.nat, false);
+  put_unless(header, "long_probes", scenario.long_probes, false);
   put_unless(header, "layer2_updates", scenario.layer2_updates, false);
   out << header << '\n';
   for (const Expectation& expectation : scenario.expectations) {

@@ -1,4 +1,5 @@
 #include "world/prober.hpp"
+#include "linux/bpf/wrapped.hpp"
 
 #include <utility>
 
@@ -389,7 +390,8 @@ void Prober::send_downstream(Task& task) {
   }
   task.notice = std::max(task.notice, plan_.notice(here(), source));
   const Time when = now() + task.notice;
-  Buffer frame = datagram_frame(header, record(task, when, source, phone_.index()), bytes_of(task));
+  const Datagram datagram = record(task, when, source, phone_.index());
+  Buffer frame = datagram_frame(header, datagram, bytes_of(task));
   phone_.site().post(source, when,
                      letters::Frame{by_wire ? Port::wire : Port::radio, kNone, std::move(frame)});
 }
@@ -474,7 +476,12 @@ Datagram Prober::record(Task& task, Time when, RouterIndex from, PhoneIndex rece
 }
 
 size_t Prober::bytes_of(const Task& task) const {
-  return task.series.kind == Kind::flow ? plan_.scenario.steps[task.series.step].bytes : 0;
+  if (task.series.kind == Kind::flow) return plan_.scenario.steps[task.series.step].bytes;
+  if (!plan_.scenario.long_probes || task.series.upstream) return 0;
+  // A series keeps to one length, or others would hide its loss. Longer IPv4 would come in fragments, which
+  // the lab's phones do not join.
+  const size_t longest = task.series.ipv6 ? 1500 - 48 : 1500 - 28 - bpf::kWrappingBytes;
+  return longest - (phone_.index() + task.number) % (bpf::kWrappingBytes + 2);
 }
 
 }  // namespace tidemesh::lab

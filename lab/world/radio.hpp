@@ -15,7 +15,7 @@ class Radio {
   explicit Radio(Site& site);
 
   void transmit(Bytes frame);
-  void on_crossing(LinkIndex link, const Packet& packet, const Datagram& datagram);
+  void on_crossing(LinkIndex link, Packet packet, const Datagram& datagram);
   // Once, at the end.
   void log_use();
 

@@ -106,6 +106,7 @@ std::optional<Packet> parse_packet(Bytes frame) {
     packet.traffic_class = load_big_u16(ip.data()) >> 4;
     packet.source6 = load<Ipv6>(&ip[8]);
     packet.destination6 = load<Ipv6>(&ip[24]);
+    if (packet.folded()) packet.tag = load_big_u16(&ip[2]);
     while (packet.protocol == Protocol{kDestinationOptions} && ip.size() >= header + kFraming &&
            ip[header + 2] == kWrappingOption6) {
       packet.protocol = Protocol{ip[header]};
@@ -124,6 +125,15 @@ std::optional<Packet> parse_packet(Bytes frame) {
   packet.wrapping = ip.first(header).subspan(option + kFraming);
   packet.tag = load_big_u16(&ip[packet.v6 ? 2 : option + 2]);
   return packet;
+}
+
+Buffer unfold(Packet& packet, const std::optional<Prefix>& pool) {
+  if (!packet.folded()) return {packet.wrapping.begin(), packet.wrapping.end()};
+  const uint32_t start = load_big_u32(pool.value().bytes.data());
+  const uint32_t named = (packet.source6.bytes[0] >> 4 == 0xe ? 1 : 0) << 28;
+  const uint32_t word = (load_big_u32(packet.destination6.bytes.data()) ^ start) | named;
+  store_big_u32(packet.destination6.bytes.data(), start);
+  return Writer().u32(word).take();
 }
 
 bool has_right_checksums(Bytes frame) {

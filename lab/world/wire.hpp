@@ -36,9 +36,14 @@ struct Packet {
   uint16_t tag = 0;  // that goes with the wrapping: a stamp's version, or a phone's name
 
   // IPv6 that never leaves its link, as all routing traffic is.
-  bool link_scoped() const { return v6 && (destination6.bytes[0] == 0xfe || destination6.bytes[0] == 0xff); }
+  bool link_scoped() const { return v6 && destination6.bytes[0] >= 0xfe && !folded(); }
+  // Its wrapping is in its header, as linux/bpf/folding.hpp has it.
+  bool folded() const { return v6 && (source6.bytes[0] >> 4 == 0xd || source6.bytes[0] >> 4 == 0xe); }
   uint8_t ecn() const { return traffic_class & kCongestionMark; }
 };
+
+// The words of its wrapping. One that is folded gets its true destination back, by the pool's IPv6 prefix.
+Buffer unfold(Packet& packet, const std::optional<Prefix>& pool);
 
 struct Udp {
   uint16_t source_port = 0;

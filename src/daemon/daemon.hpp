@@ -41,7 +41,10 @@ class Daemon final : Host, os::Interfaces::Listener {
   Time phones_heard_until() const override {
     return std::min(access_ ? access_->socket().read_until() : kNever, access_points_.read_until());
   }
-  std::optional<uint16_t> phones_mtu() const override { return interfaces_.surroundings().phones_mtu; }
+  // With less, a phone would turn IPv6 off.
+  std::optional<uint16_t> phones_mtu() const override {
+    return std::max(interfaces_.surroundings().phones_mtu, os::kLeastMtu);
+  }
   size_t replay(const Departure& departure, const NextHop& via) override {
     return replayer_.replay(departure, via);
   }

@@ -148,3 +148,22 @@ def test_errors_are_rationed_and_none_is_about_an_error_or_a_later_fragment(net:
         air.send(GATEWAY_MAC, phone.mac, *udp_packet(phone.address, SERVER, b"flood"))
     assert air.received(b"flood") and router.number("kernel_no_error_sent") > 500
     assert not air.received(b"silence")
+
+
+@pytest.mark.parametrize("address", [SERVER, SERVER6], ids=["4", "6"])
+def test_tcp_needs_no_error_on_the_narrowest_link(net: Network, address: str) -> None:
+    server = add_internet(net)
+    border = add_border(net, server, ipv6=POOL6, link_kbps=1_000_000)
+    lamp = net.router("lamp", ipv6=POOL6, link_kbps=1_000_000)
+    net.link(border, lamp)
+    border.run("ip link set to-lamp mtu 1280")
+    lamp.run(f"ip link set to-{border.name} mtu 1280")
+    server.nft("table inet deaf { chain errors { type filter hook input priority 0;"
+               " icmp type destination-unreachable drop; icmpv6 type packet-too-big drop; }; }")
+    net.start(border, lamp)
+    phone = served_phone(net, lamp)
+    phone.wait_to_ping(address)
+    near, far = connect(server, address, phone)
+    with near, far:
+        assert_crosses(far, near)
+        assert_crosses(near, far)

@@ -115,8 +115,8 @@ def test_only_answers_come_in_by_another_border(net: Network, kind: str) -> None
 
 @pytest.mark.parametrize("bridged, for_a_router, middle_mtu, size", [
     (True, False, 1500, 5), (False, True, 1500, 5), (False, False, 1340, 1350),
-    pytest.param(False, False, 1280, 1232, marks=open_bug("a copy needs 8 bytes more than IPv6's least MTU"))],
-    ids=["bridged-uplink", "for-a-router", "narrow-link", "narrowest-link"])
+    (False, False, 1280, 1232), (False, True, 1280, 1232)],
+    ids=["bridged-uplink", "for-a-router", "narrow-link", "narrowest-link", "narrowest-for-a-router"])
 def test_an_answer_finds_the_border_that_knows_it(net: Network, bridged: bool, for_a_router: bool,
                                                   middle_mtu: int, size: int) -> None:
     line = TwoBorders(net, middle_mtu, bridged)
@@ -124,8 +124,7 @@ def test_an_answer_finds_the_border_that_knows_it(net: Network, bridged: bool, f
     with line.flow(line.lamp if for_a_router else line.phone) as (near, far, asker):
         wait_to_send(1, far, near, asker)
         line.answer_by_the_last(asker[0])
-        with the_bug():
-            wait_to_send(size, far, near, asker)
+        wait_to_send(size, far, near, asker)
         assert not arrivals([Knock(line.server, line.lamp if for_a_router else line.phone, asker[0])])
 
 

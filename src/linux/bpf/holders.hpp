@@ -73,36 +73,4 @@ VERIFIED_ONCE bool holder_is_named(__u32 index, __u32 name) {
   return false;
 }
 
-// No router may split IPv6, so where a link has no room for the wrapping, its tag ends the flow label. The
-// source then begins as no address does, and the four bits that it had begin the label.
-constexpr __u32 kFoldedVersion = 0xd;
-constexpr __u32 kFoldedName = 0xe;
-
-INLINE bool is_folded(const Packet& packet) {
-  return packet.v6 &&
-         (swapped(packet.source.words[0]) >> 28) - kFoldedVersion <= kFoldedName - kFoldedVersion;
-}
-
-INLINE bool begin_source(__sk_buff* frame, Packet& packet, __u32 start) {
-  __u32& first = packet.source.words[0];
-  first = swapped(start << 28 | swapped(first) % (1 << 28));
-  return store(frame, kSourceAt, first, BPF_F_RECOMPUTE_CSUM);
-}
-
-INLINE bool needs_folding(const Packet& packet) {
-  return !packet.wrapped && packet.tag != 0 && packet.wrapping.word != 0 && !packet.wrapping.has(kExit);
-}
-
-INLINE bool fold(__sk_buff* frame, Packet& packet) {
-  return set_label(frame, swapped(packet.source.words[0]) >> 28 << 16 | packet.tag) &&
-         begin_source(frame, packet, kFoldedVersion + packet.wrapping.word / Wrapping::kForPhone % 2);
-}
-
-INLINE bool unfold(__sk_buff* frame, Packet& packet) {
-  const __u32 label = flow_label(frame);
-  packet.wrapping = {((swapped(packet.source.words[0]) >> 28) - kFoldedVersion) * Wrapping::kForPhone};
-  packet.tag = label;
-  return set_label(frame, 0) && begin_source(frame, packet, label >> 16);
-}
-
 }  // namespace tidemesh::bpf

@@ -10,8 +10,11 @@
 namespace tidemesh::bpf {
 
 INLINE Outcome pass_stray(__sk_buff* frame, Packet& packet) {
-  const __u32 mtu = mtu_that_stops_stray(frame, packet);
-  return mtu == 0 ? Outcome{send_stray(frame, packet, kMeshTtl)} : Outcome{0, Snag::too_long, mtu};
+  const __u32 mtu = mtu_for_stray(frame);
+  const __u32 length = bare_length(frame, packet);
+  const bool has_room = mtu == 0 || length + kWrappingBytes <= mtu;
+  if (!has_room && (!packet.v6 || length > mtu)) return {0, Snag::too_long, mtu - kWrappingBytes};
+  return {send_stray(frame, packet, kMeshTtl, has_room)};
 }
 
 INLINE Outcome pass_on(__sk_buff* frame, Packet& packet) {
@@ -56,7 +59,9 @@ INLINE Outcome pass_on(__sk_buff* frame, Packet& packet) {
 extern "C" SECTION("tc") int hub_out(__sk_buff* frame) {
   if (frame->protocol == swapped(Question::kEtherType)) return answer_next_daemon(frame);
   Packet packet;
-  if (!packet.read(frame, ETH_HLEN) || stays_on_link(packet)) return drop(not_routable);
+  if (!packet.read(frame, ETH_HLEN)) return drop(not_routable);
+  see_through_fold(packet);
+  if (stays_on_link(packet)) return drop(not_routable);
   if (!is_copy_of_stray(frame) && came_from_outside(frame, packet) && !may_enter(frame, packet))
     return drop(from_outside);
   packet.hide_from_verifier(frame);

@@ -35,6 +35,7 @@ extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
   const bool ethernet = is_ethernet(frame);
   const __u32 offset = ethernet ? ETH_HLEN : offset_in_tunnel(frame);
   if (is_of_a_vlan(frame) || !packet.read(frame, offset)) return take_keepalive(frame);
+  see_through_fold(packet);
   if (is_border() && frame->ifindex == tables.queue.exit)
     return direction_of(packet) == UplinkQueue::up ? come_in_latched(frame) : go_out_by_hub();
   const bool on_link = stays_on_link(packet);
@@ -49,7 +50,7 @@ extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
   if (to_management(packet)) return drop(management);
   if (is_receipt_for_guest(packet) && tables.in_charge != 0) return take_receipt(frame, packet);
   packet.hide_from_verifier(frame);
-  if (on_link || (!packet.wrapped && !packet.detoured() && is_for_router(packet))) {
+  if (on_link || (!packet.wrapped && !packet.detoured() && !is_folded(packet) && is_for_router(packet))) {
     if (from_phone) {
       const bool stays = on_link || !(is_for_a_borders_host(frame, packet) || is_receipt_for_guest(packet));
       if (stays) return guard_router(frame, packet);
@@ -76,6 +77,7 @@ extern "C" SECTION("tc") int mesh_port_in(__sk_buff* frame) {
   if (frame->protocol != swapped<__u16>(ETH_P_IPV6) || is_of_a_vlan(frame) || !packet.read(frame, ETH_HLEN) ||
       packet.first_header != IPPROTO_FRAGMENT)
     return kPass;
+  see_through_fold(packet);
   if (index_of(packet, packet.source) == kOutside && index_of(packet, packet.destination) == kOutside)
     return kPass;
   const __u32 bridge = mesh_bridge_with(mac_at(frame, 0));
@@ -156,6 +158,7 @@ extern "C" SECTION("tc") int mesh_out(__sk_buff* frame) {
   const bool ethernet = is_ethernet(frame);
   const __u32 offset = ethernet ? ETH_HLEN : offset_in_tunnel(frame);
   if (is_of_a_vlan(frame) || !packet.read(frame, offset)) return kPass;
+  see_through_fold(packet);
   if (is_border() && frame->ifindex == tables.queue.entrance) return enter_uplink_queue(frame, packet);
   if (stays_on_link(packet)) return kPass;
   const __u32 sender = index_of(packet, packet.source);

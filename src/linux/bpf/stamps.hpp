@@ -49,7 +49,7 @@ VERIFIED_ONCE __u64 restamp(__u32 index, __u32 word, __u32 tag) {
       return __builtin_bit_cast(__u64, Stamp{{word & Wrapping::kForPhone}, named ? stamp.tag : __u16{0}});
   } else if (own.place != 0 && (later || (arrived && (!earlier || is_past_heir)))) {
     stamp = turned(stamp, own, later);
-  } else if (arrived && (version != 0 || stamp.wrapping.has(Wrapping::kStamped))) {
+  } else if (arrived && stamp.wrapping.has(Wrapping::kStamped)) {
     return __builtin_bit_cast(__u64, Stamp{{Stamp::kDropped}});
   }
   if (!stamp.wrapping.has(Wrapping::kStamped)) return __builtin_bit_cast(__u64, stamp);

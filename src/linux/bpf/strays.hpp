@@ -2,7 +2,7 @@
 
 #include "linux/bpf/bindings.hpp"
 #include "linux/bpf/border.hpp"
-#include "linux/bpf/wrapping.hpp"
+#include "linux/bpf/folding.hpp"
 
 // A provider may send an untranslated answer to any border that has the prefix, but only the one that let the
 // question out can tell that it is an answer. So a border copies each *stray*, whose flow it does not know,
@@ -63,21 +63,22 @@ INLINE bool is_copy_of_stray(__sk_buff* frame) {
          frame->ingress_ifindex == tables.uplink;
 }
 
-// Of the way to that border, if the copy is too long for it. Otherwise 0.
-INLINE __u32 mtu_that_stops_stray(__sk_buff* frame, const Packet& packet) {
+// Of the way to that border, or 0.
+INLINE __u32 mtu_for_stray(__sk_buff* frame) {
   const __u32 interface = hop_to_router(priority_of(frame) % kExit).interface;
-  const __u32 mtu = interface != 0 ? mtu_of(frame, interface) : 0;
-  return mtu != 0 && bare_length(frame, packet) + kWrappingBytes > mtu ? mtu - kWrappingBytes : 0;
+  return interface != 0 ? mtu_of(frame, interface) : 0;
 }
 
-INLINE int send_stray(__sk_buff* frame, Packet& packet, __u8 ttl) {
+INLINE int send_stray(__sk_buff* frame, Packet& packet, __u8 ttl, bool has_room) {
   packet.wrapping = Wrapping::of(priority_of(frame), packet.v6 ? Purpose::straight : Purpose::last_stop, 0);
   const Hop& hop = hop_to_router(packet.wrapping.router());
   if (hop.interface == 0) return drop(no_route);
   packet.set_ttl(frame, ETH_HLEN, ttl);
   const bool marked = !packet.v6 || (move_byte(frame, kSourceAt, kEndOfLabelAt) &&
                                      store(frame, kSourceAt, __u8{kStrayByte}, BPF_F_RECOMPUTE_CSUM));
-  if (!marked || !wrap(frame, packet) || !store(frame, 0, hop.macs)) return drop(not_routable);
+  if (!marked || (!has_room && !load(frame, kSourceAt, packet.source))) return drop(not_routable);
+  if (!(has_room ? wrap(frame, packet) : fold(frame, packet)) || !store(frame, 0, hop.macs))
+    return drop(not_routable);
   return helper<BPF_FUNC_redirect>(hop.interface, __u64{0});
 }
 

@@ -53,10 +53,11 @@ void require_ethernet(const Link& link) {
 uint32_t least_mtu(const std::vector<Link>& links, const Roles& roles, uint32_t room) {
   uint32_t mtu = ETH_DATA_LEN;
   for (const Link& link : links) {
-    if (link.name == roles.access) mtu = std::min(mtu, link.mtu);
-    if (std::ranges::count(roles.mesh, link.name) != 0) mtu = std::min(mtu, link.mtu - room);
+    const uint32_t usable = std::max<uint32_t>(link.mtu, kLeastMtu);
+    if (link.name == roles.access) mtu = std::min(mtu, usable);
+    if (std::ranges::count(roles.mesh, link.name) != 0) mtu = std::min(mtu, usable - room);
   }
-  return std::max<uint32_t>(mtu, kLeastMtu);
+  return mtu;
 }
 
 InterfaceSetup::InterfaceSetup(const Roles& roles, Kernel& kernel, Netlink& netlink)

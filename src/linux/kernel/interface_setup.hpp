@@ -17,7 +17,8 @@ struct Roles {
   std::string uplink;
 };
 
-// Of the access interface, and of the mesh interfaces less `room`. It is from 1,280 to 1,500.
+// Of the access interface, and of the mesh interfaces less `room`. Each counts as 1,280 or more, and the
+// result is 1,500 at most.
 uint32_t least_mtu(const std::vector<Link>& links, const Roles& roles, uint32_t room);
 
 // The interfaces, as a look left them.

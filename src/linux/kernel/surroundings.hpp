@@ -21,7 +21,7 @@ struct Surroundings {
   // The same of a lamppost's firewall, or empty. It stops no start, since it rests on a guess at what is
   // meant.
   std::string idle_garden;
-  // It leaves room for the longest wrapping on each mesh interface.
+  // It leaves room for the longest wrapping on each mesh interface, and so may be under kLeastMtu.
   uint16_t phones_mtu = kLeastMtu;
   // The rest is read only on a border.
   bool has_rules = false;    // of others, that may apply to phones

@@ -194,7 +194,8 @@ TEST_F(Kernels, ALoopIsTimedFromTheChangeThatMakesItToTheOneThatEndsIt) {
 
 // A daemon that is paused leaves an old location in its kernel, and one that restarts may have any or none.
 // So this tries every location at each of three routers in a line, and every choice of heirs for one of them.
-class Stamps : public Kernels, public testing::WithParamInterface<bool> {
+// The parameters are the family and the length of the IP packet.
+class Stamps : public Kernels, public testing::WithParamInterface<std::pair<bool, size_t>> {
  protected:
   static constexpr RouterIndex kRouters = kBorder + 1;
   static constexpr std::array<uint16_t, 3> kVersions{0, 0xffff, 1};  // rising, across the wrap
@@ -229,20 +230,30 @@ class Stamps : public Kernels, public testing::WithParamInterface<bool> {
     at(here).set_version(kAddress, version);
   }
 
-  Journey send_from(RouterIndex here) {
-    Buffer frame = udp_frame(
-        {radio_mac(here), {}, GetParam(), kInternetIpv4, kAddress, kInternetIpv6, from_phone().source6},
-        {1, 2});
+  Journey send_from(RouterIndex here, size_t length = GetParam().second) {
+    const bool v6 = GetParam().first;
+    now += 1s;  // or it would wait in a queue
+    const Buffer payload(length - (v6 ? 48 : 28));
+    const Buffer sent =
+        udp_frame({radio_mac(here), {}, v6, kInternetIpv4, kAddress, kInternetIpv6, from_phone().source6},
+                  {1, 2, payload});
+    Buffer frame = sent;
     Journey journey;
     std::set<std::tuple<RouterIndex, uint32_t, uint16_t>> seen;
     std::set<std::tuple<RouterIndex, uint32_t, uint16_t>> seen_but_for_turns;
     for (long rank = 0;;) {
       frame = rigs[here].pass(Port::radio, frame);
       if (frame.empty()) return journey;
-      const Packet packet = parse_packet(frame).value();
-      if (packet.to == kPhone) return {here, journey.repeats};
-      const uint32_t word = Reader(packet.wrapping).u32();
-      const uint16_t version = Reader(Bytes(frame).subspan(kEthernetHeader + (packet.v6 ? 2 : 22))).u16();
+      Packet packet = parse_packet(frame).value();
+      if (packet.to == kPhone) {
+        set_ttl(frame, v6, parse_packet(sent).value().ttl);
+        readdress(frame, destination_of(sent), {});
+        EXPECT_EQ(frame, sent);
+        return {here, journey.repeats};
+      }
+      EXPECT_LE(frame.size(), kEthernetHeader + kMtu);
+      const uint32_t word = Reader(unfold(packet, pool.ipv6)).u32();
+      const uint16_t version = packet.tag;
       const long next_rank = std::ranges::find(kVersions, version) - kVersions.begin();
       if (next_rank < std::exchange(rank, next_rank) || !seen.emplace(here, word, version).second) {
         ADD_FAILURE() << "a stamp has fallen, or come round again, at router " << here;
@@ -291,7 +302,19 @@ TEST_P(Stamps, NoTablesMakeALoopAndThoseThatRoamsLeaveDeliver) {
   EXPECT_GT(sound_tables, 0U);
 }
 
-INSTANTIATE_TEST_SUITE_P(Families, Stamps, testing::Bool());
+TEST_P(Stamps, APacketOfAnyLengthIsTurnedAndGivenAnHeir) {
+  install(0, {1, 1});
+  install(1, {2, 2});
+  install(2, {2, 2});
+  at(1).set_heir(3, 1);
+  // Longer IPv4 goes in fragments, each of which is stamped.
+  const size_t longest = GetParam().first ? kMtu : kMtu - bpf::kWrappingBytes;
+  for (size_t length = GetParam().second; length <= longest; ++length)
+    ASSERT_EQ(send_from(0, length).delivered_by, 2) << length;
+}
+
+INSTANTIATE_TEST_SUITE_P(Packets, Stamps,
+                         testing::Values(std::pair(false, 28), std::pair(true, 48), std::pair(true, kMtu)));
 
 TEST_F(Kernels, ALoopEndsWhenOneOfItsLinksIsCut) {
   at(0).route_prefix(Prefix::of(Ipv4{}, 0), via(1));
