@@ -210,7 +210,7 @@ def test_wrapped_packets_cross_a_tunnel_whose_path_is_narrower_than_it(net: Netw
 @pytest.mark.parametrize("address, match", [(SERVER, "ip hdrlength > 5"), (SERVER6, "ip6 nexthdr 60")])
 def test_a_switch_that_drops_wrapped_packets_is_named_and_avoided(net: Network, address: str,
                                                                   match: str) -> None:
-    border = add_border(net, add_internet(net), **SETTINGS)
+    border = add_border(net, add_internet(net), "border", 1, **SETTINGS)
     lamp, relay = (net.router(name, True, **SETTINGS) for name in ["lamp", "relay"])
     net.radio(border, lamp)
     net.link(border, relay)
