@@ -15,7 +15,8 @@ The [first design](../port-blocks.md) recorded only tracked connections, so as n
 
 - A block is recorded from the kernel's map. Any other tracked port is recorded by itself.
 - The kernel notes each connection that begins at a block's port and is not its owner's, in a set that has room for all those ports.
-- The border records which addresses it has.
+- The border records when it has the blocks' address. At first any address of its own counted. A tester (a model) then had a bystander named for a second address, to which the blocks moved later,
+  and after a `flush ruleset` had lost the kernel's notes. The blocks must now be on that address, in one table, at the looks before and after the time.
 - The phone's lease must cover the time itself, with no gap.
 
 **Rejected.** Moving every other source out of the blocks' range would change the ports of the operator's own traffic.
@@ -33,4 +34,4 @@ The same change mends what made phones impossible to name, or cost them ports:
 **Cost.** A file of 0.6 proves nothing, so for its days `history` lists the addresses and their leases, and names nobody. Two busy hosts whose addresses end alike share a phone's rate.
 Each new flow costs one more lookup, and each look three small dumps. Neither was measured.
 
-**Tests.** Twelve cases in `test_port_blocks.py`, from `test_behind_a_nat_of_the_operators_nobody_is_named` on, and `PortSearch.*` for 0.6's files.
+**Tests.** Fourteen cases in `test_port_blocks.py`, from `test_behind_a_nat_of_the_operators_nobody_is_named` on, and `PortSearch.*` for 0.6's files.

@@ -82,14 +82,24 @@ void each_element(const char* set, const std::function<void(Reader key, const At
   if (error != 0 && error != ENOENT && error != EINTR) fail(error, "cannot ask the kernel for the blocks");
 }
 
+uint64_t table_handle() {
+  uint64_t handle = 0;
+  Request request(NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETTABLE, NLM_F_DUMP,
+                  nfgenmsg{.nfgen_family = NFPROTO_INET});
+  Netlink(0, NETLINK_NETFILTER).query<nfgenmsg>(request, [&](const nfgenmsg&, const Attributes& table) {
+    if (table.text(NFTA_TABLE_NAME) == kPortsTable) handle = Reader(table.bytes(NFTA_TABLE_HANDLE)).u64();
+  });
+  return handle;
+}
+
 }  // namespace
 
 // The connections are read first, so the block of each has been dealt by the time that the blocks are read.
+// The table's handle is last, so that it shows a loss of any that were.
 PortUses read_port_uses(const Pool& pool) {
   const std::set<Ipv4> own = own_addresses();
   const std::vector<PortUse> tracked = tracked_uses(own);
   PortUses uses;
-  for (const Ipv4 address : own) uses.all.push_back({Kind::address, address, 0, address});
   std::optional<Ipv4> source;
   each_element(kBlocksAddress, [&](Reader key, const Attributes&) { source = Ipv4{key.u32()}; });
   std::map<Ipv4, uint16_t> blocks;
@@ -116,6 +126,8 @@ PortUses read_port_uses(const Pool& pool) {
     if (const uint16_t port = key.u16(); source && !explained.contains(port))
       uses.all.push_back({Kind::port, *source, port, *source});
   });
+  if (source && own.contains(*source))
+    uses.all.push_back({Kind::address, *source, 0, *source, table_handle()});
 
   for (PortUse& use : uses.all) {
     if (const Ipv4 alike = pool.at(use.inner.value % pool.size()); use.inner == stand_in_for(alike))

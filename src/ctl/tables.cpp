@@ -289,7 +289,7 @@ std::string format_set(const Json& answer) {
 std::string note_on(const Json& user, const Json& border) {
   if (!user.value("had_block", false)) return "PERHAPS: it used that port with no block, as others may have";
   return border.value("had_address", false) ? "had the block with that port"
-                                            : "PERHAPS: the border may not have had that address then";
+                                            : "PERHAPS: its blocks may not have been on that address then";
 }
 
 std::string format_port(const Json& answer) {

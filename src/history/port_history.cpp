@@ -49,7 +49,10 @@ Time PortHistory::poll(Time now) {
   if (now < look_at_) return look_at_;
   look_at_ = now + kLookEvery;
   worker_.start([this] { look(); },
-                [](const std::string& error) {
+                [this](const std::string& error) {
+                  // The firewall is loaded just after a start, and no phone is named until a look has found
+                  // it.
+                  if (uses_.empty() && os::now() < started_ + kLookEvery) look_at_ = os::now() + 100ms;
                   os::report_fault("ports' history",
                                    error.empty() ? "" : error + "; public ports are not being recorded");
                 });

@@ -23,6 +23,7 @@ class PortHistory {
   const std::chrono::days retention_;
   const Pool pool_;
   const std::function<bool()> may_erase_;
+  const Time started_ = os::now();
   Time look_at_;
   // The rest is the thread's.
   HistoryFiles files_;

@@ -21,7 +21,7 @@ struct PortFindings {
   };
 
   bool recorded = false;     // at that very time, by a clock that was not changed later
-  bool had_address = false;  // likewise
+  bool had_address = false;  // with its blocks there, from the look before that time to the one after
   std::map<Ipv4, User> users;
 
   // The kernel had dealt it the port's block, and saw nobody else use that port.

@@ -9,7 +9,7 @@ from typing import Any
 import pytest
 
 from rig import Network, Node, Phone, Router, holds_for, wait_for
-from rig.border import SERVER, add_border, add_internet, wait_for_state
+from rig.border import SECOND_GATEWAY, SERVER, add_border, add_internet, wait_for_state
 from rig.updating import CTL, begin_another_boot
 from test_beside_other_settings import add_lan
 from test_border_firewall import on_both_kernels
@@ -26,6 +26,8 @@ class District:
         self.lamp = net.router("lamp", **settings)
         self.link = net.link(self.border, self.lamp)
         net.start(self.border, self.lamp)
+        files = self.border.folder / "state/ports"
+        wait_for("a look", lambda: any(f"{PUBLIC}:0" in each.read_text() for each in files.glob("*")))
         self.phones = [net.phone(f"phone{number}", self.lamp) for number in range(phones)]
         for phone in self.phones:
             phone.lease(renew=True)
@@ -72,8 +74,8 @@ def now() -> str:
     return datetime.datetime.now(datetime.timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%f")[:-3] + "Z"
 
 
-def ask(router: Router, port: int, when: str) -> Any:
-    done = router.attempt(CTL, "--json", "history", f"198.51.100.1:{port}", when)
+def ask(router: Router, port: int, when: str, address: str = PUBLIC) -> Any:
+    done = router.attempt(CTL, "--json", "history", f"{address}:{port}", when)
     answer = json.loads(done.stdout)
     assert done.returncode == (0 if answer["phone"] else 1)
     return answer
@@ -212,6 +214,34 @@ def test_a_border_names_nobody_for_an_address_that_has_floated_away(net: Network
     district.border.run("ip -4 address flush dev wan0")
     assert ask(district.lamp, port, now())["phone"] is None
     assert ask(district.lamp, port, before)["phone"] == phone.mac
+
+
+@pytest.mark.parametrize("loss", ["the blocks move", "the table is flushed"])
+def test_a_block_proves_nothing_of_a_time_when_its_ports_were_not_watched(net: Network, loss: str) -> None:
+    district = District(net, 1)
+    border, (phone,) = district.border, district.phones
+    port = district.datagram(phone)
+    owner = f"add element inet tidemesh_ports owners {{ {phone.address} : 0:{(port - 1024) // BLOCK + 1:x} }}"
+    assert ask(district.lamp, port, now())["phone"] == phone.mac
+    address = PUBLIC
+    with border.paused() if loss == "the table is flushed" else contextlib.nullcontext():
+        if loss == "the blocks move":
+            border.run(f"ip address add {(address := '198.51.100.77')} dev wan0")
+            (file,) = border.folder.glob("state/ports/*")
+            seals = file.read_text().count("=")
+            wait_for("two looks", lambda: file.read_text().count("=") > seals + 1)
+        with border.socket() as near, pytest.raises(ConnectionRefusedError):
+            near.bind((address, port))
+            near.connect((SERVER, 23))
+        when = now()
+        if loss == "the table is flushed":
+            border.run("nft delete table inet tidemesh_ports")
+    if loss == "the blocks move":
+        for peer in [SERVER, SECOND_GATEWAY]:
+            border.run(f"ip address delete {PUBLIC} peer {peer} dev wan0")
+    wait_for("blocks", lambda: address in border.attempt("nft list set inet tidemesh_ports address").stdout)
+    border.nft(owner)
+    assert ask(district.lamp, port, when, address)["phone"] is None
 
 
 def test_a_gap_in_the_record_of_leases_names_nobody(net: Network) -> None:
