@@ -1,4 +1,4 @@
-# What a thief ordered under a member's id outlasted `revoke` (open while that member is away)
+# What a thief ordered under a member's id outlasted `revoke`
 
 **Cause.** An admission's giver is a bare id. An order under a member's id even replaced that member's own, with no trace.
 
@@ -25,7 +25,16 @@ After a revocation each giver gives its words again with a mark, and a *denial* 
 
 **Wrong guess.** That a late disk's orders could wait for the next poll to be marked. A neighbour's denial came first, and voided them.
 
-**Open.** Orders in the name of a member that is away stand until it returns or is revoked, and `revoke` lists such members. `WhatAThiefAdmittedUnderTheIdOfAMemberThatStaysAwayEnds` is expected to fail.
+**A member that is away.** In 0.6, orders in its name stood until it returned or was revoked. Now an admission with no mark admits nobody while its giver has no route.
+No record changes, so the member's own come back with it, and routers that see it differently still agree on their records.
+
+| Rejected, by reasoning | Why |
+|---|---|
+| A time after which unmarked orders end | A portal needs minutes to give 250,000 again, and a thief's would stand as long. |
+| Voiding endings in its name too | That would bring back what an honest member had ended. In doubt, the phone is not admitted. |
+
+So what a thief *ended* in such a name stays ended until the member returns or the visitor clicks again. The cost is that of the third option above, but only for a revocation that is given while the portal is out of reach.
+The tests are `WhatAThiefAdmittedUnderTheIdOfAMemberThatStaysAwayEnds`, which was expected to fail, and `test_admissions_in_the_name_of_a_member_that_is_away_are_suspended`.
 
 **Tests.** `UnderAMembersId.*`, `NoPhoneLosesItsAdmissionWhileManyAreGivenAgain` and `test_revoke_undoes_what_the_thief_did_under_a_members_id`.
 

@@ -35,7 +35,9 @@ Admin::Admin(Context& context, babel::Speaker& speaker, mesh::Mesh& mesh, mesh::
       membership(context, records, [this, &speaker] {
         speaker.on_borders_listed();
         border.review();
-      }) {}
+      }) {
+  records.routers_in_reach = [this] { return survey.routed(); };
+}
 
 void Admin::poll() {
   records.poll();

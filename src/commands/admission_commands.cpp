@@ -123,7 +123,9 @@ Reply AdmissionCommands::once_known(const std::string& what, bool needs_admissio
 
 Reply AdmissionCommands::admit(const Visitor& visitor, Seconds length) {
   admin::Admin& admin = router_.admin(os::now());
-  if (length == 0s && records::admitted_until(admin.records, visitor.phone) <= os::now())
+  const std::optional<records::Record> last = admin.records.find(records::admission_of(visitor.phone));
+  const bool may_come_back = last && admin.records.givers().is_suspended(*last);
+  if (length == 0s && !may_come_back && records::admitted_until(admin.records, visitor.phone) <= os::now())
     return failure(to_string(visitor.phone) + " is not admitted");
   // One that is new, or has been wiped, serves once it has the key. But the others refuse its orders.
   const uint32_t self = admin.records.context().id.hardware();

@@ -322,8 +322,8 @@ std::vector<Json> Signer::revoke(const std::vector<std::string>& routers, bool f
     revoked.merge(revoked_givers(id, member));
     if (member.revoked) continue;
     if (!force && !in_reach.contains(id))
-      lines.push_back(
-          outcome(id, member.name, "out of reach; orders in its name stand until it returns or is revoked"));
+      lines.push_back(outcome(id, member.name,
+                              "out of reach; any admissions in its name are suspended until it returns"));
     if (const std::optional<Record> sealed =
             sealed_key_record(fresh, id, member.key, shell::random_secret())) {
       all.push_back(*sealed);

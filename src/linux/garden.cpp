@@ -89,6 +89,10 @@ bool Garden::publish_end(uint32_t place, Mac phone) {
 void Garden::poll() {
   bpf::Tables& tables = kernel_.programs.tables();
   if (std::exchange(epoch_, admin_.records.epoch()) != admin_.records.epoch()) changed_.set();
+  if (const std::set<uint32_t>& away = admin_.records.givers().away(); givers_away_ != away) {
+    givers_away_ = away;
+    changed_.set();
+  }
   if (changed_.any()) {
     for (uint32_t place = 0; place < bpf::kPhones; ++place) {
       if (tables.phones[place] == 0) continue;

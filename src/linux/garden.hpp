@@ -38,6 +38,7 @@ class Garden final : records::RecordSet::Watcher {
   bool has_had_phones_ = false;
   bool at_fault_ = false;
   std::optional<Time> epoch_;            // of the clock by which the ends were published
+  std::set<uint32_t> givers_away_;       // as they were then
   std::bitset<kPhoneGroups> changed_;    // groups of phones, by their MAC addresses
   std::vector<Mac> arrived_unadmitted_;  // since the last poll
 };

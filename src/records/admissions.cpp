@@ -114,7 +114,8 @@ Time admitted_until(const RecordSet& records, Mac phone) {
 Time admitted_until(const RecordSet& records, const Record& admission) {
   const Second until = Order(admission).until;
   const std::optional<Time> epoch = records.epoch();
-  return epoch && until != 0 ? *epoch + Seconds(until) : Time::min();
+  return epoch && until != 0 && !records.givers().is_suspended(admission) ? *epoch + Seconds(until)
+                                                                          : Time::min();
 }
 
 }  // namespace tidemesh::records

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <map>
 #include <set>
 
 #include "core/settings.hpp"
@@ -31,6 +33,13 @@ class Givers {
   bool follow_key();
   // True if that may have made more of them void.
   bool on_record(const Record& record);
+  // Only a member can tell its orders from a thief's in its name. So from a revocation on, one that lacks the
+  // mark admits nobody while its giver is away.
+  bool is_suspended(const Record& order) const;
+  void on_order(const Record& order);
+  // `routers` gives the ids of those in reach. It is called only if some giver has orders with no mark.
+  void follow_reach(const std::function<std::set<uint32_t>()>& routers);
+  const std::set<uint32_t>& away() const { return away_; }
   // Rises when one that was void may count again, or the mark changes.
   uint64_t revision() const { return revision_; }
 
@@ -41,9 +50,11 @@ class Givers {
   Record change_;
   std::optional<std::vector<Key>> keys_;  // from which the mark was made
   uint32_t mark_ = 0;
-  std::set<uint32_t> enrolled_;
-  std::set<uint32_t> revoked_;  // at most 256 for each member
-  bool members_only_ = false;   // since a revocation, as the thief may have made up ids
+  std::map<uint32_t, uint32_t> enrolled_;  // each with its router
+  std::set<uint32_t> unvouched_;           // of those, the ones that have had an admission without the mark
+  std::set<uint32_t> away_;                // of those
+  std::set<uint32_t> revoked_;             // at most 256 for each member
+  bool members_only_ = false;              // since a revocation, as the thief may have made up ids
   uint64_t revision_ = 0;
 };
 

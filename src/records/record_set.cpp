@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/chore.hpp"
 #include "core/sealed.hpp"
 #include "records/admission_order.hpp"
 #include "records/members.hpp"
@@ -121,8 +122,18 @@ Second RecordSet::after(Seconds length) {
 
 void RecordSet::poll() {
   forget_ended();
-  if (givers_.follow_key()) own_orders_.look_at_all();
+  follow_key();
   own_orders_.poll();
+  if (take_chore(context_.now, look_for_givers_at_, 1s)) givers_.follow_reach(routers_in_reach);
+}
+
+void RecordSet::follow_key() {
+  if (!givers_.follow_key()) return;
+  own_orders_.look_at_all();
+  records_.scan({Kind::admission}, [this](const Record& record) {
+    givers_.on_order(record);
+    return record.name.kind == Kind::admission;
+  });
 }
 
 void RecordSet::forget_ended() {
@@ -316,7 +327,8 @@ bool RecordSet::take(const Record& record, const std::optional<Record>& old) {
   if (old) remove(*old);
   if (!keep(record, old.has_value())) return false;
   if (givers_.on_record(record)) drop_void_orders();
-  if (record.name == kKeyChange && givers_.follow_key()) own_orders_.look_at_all();
+  if (record.name == kKeyChange) follow_key();
+  givers_.on_order(record);
   if (is_in_own_name(record)) own_orders_.on_kept(record);
   return true;
 }

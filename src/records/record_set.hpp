@@ -131,9 +131,13 @@ class RecordSet {
   uint32_t lasting_sum() const;
   uint32_t sum(size_t slot) const { return slot_sums_.empty() ? 0 : slot_sums_[slot]; }
 
+  // By their lasting ids.
+  std::function<std::set<uint32_t>()> routers_in_reach = [] { return std::set<uint32_t>(); };
+
  private:
   friend class OwnOrders;
 
+  void follow_key();
   void forget_ended();
   bool has_room(const Record& record, const std::optional<Record>& old);
   bool make_way_for(const Record& order, uint32_t giver);
@@ -165,6 +169,7 @@ class RecordSet {
   size_t expiring_ = 0;
   size_t long_kept_ = 0;
   Givers givers_{context_.id.hardware(), context_.settings};
+  Time look_for_givers_at_;
   OwnOrders own_orders_{*this};
   std::map<Kind, size_t> lasting_counts_;
   uint32_t sum_ = 0;

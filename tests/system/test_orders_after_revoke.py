@@ -1,11 +1,13 @@
-"""A `revoke` has every router give its orders again, which must change none of an honest router's."""
+"""A `revoke` has every router give its orders again, and only those hold."""
 
 import subprocess
 
 import pytest
 
 from rig import Network, Router, holds_for, wait_for
+from rig.border import SERVER, add_border, add_internet
 from rig.updating import CTL, Desk
+from test_district_settings import gets_out
 from test_set import cut_power
 
 VISITOR = "02:00:00:00:99:01"
@@ -148,3 +150,23 @@ def test_a_reboot_undoes_no_admission_that_all_had_agreed_on(net: Network, desk:
     lamp.start()
     net.settle(*routers)
     holds_for("the admissions", lambda: admitted(lamp) >= phones, 5)
+
+
+def test_admissions_in_the_name_of_a_member_that_is_away_are_suspended(net: Network, desk: Desk) -> None:
+    portal, lamp, retired = net.line(3, operator_key=desk.key, portal_page=PAGE)
+    border = add_border(net, add_internet(net), operator_key=desk.key)
+    net.link(border, lamp)
+    net.start(portal, lamp, retired, border)
+    enrol(desk, lamp, portal, lamp, retired, border)
+    phone = net.phone("phone", lamp)
+    phone.lease(renew=True)
+    for visitor in [phone.mac, VISITOR]:
+        portal.ctl("admit", visitor)
+    phone.wait_to_ping(SERVER)
+    portal.stop()
+    assert signed(desk, lamp, "revoke", retired.name).returncode == 0
+    wait_for("the wall", lambda: not gets_out(phone))
+    lamp.ctl("unadmit", VISITOR)
+    portal.start()
+    phone.wait_to_ping(SERVER)
+    assert admitted(lamp) == {phone.mac}

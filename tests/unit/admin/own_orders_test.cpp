@@ -33,7 +33,9 @@ void revoke(RecordSet& set, const Key& key, uint32_t version = 2) {
 }
 
 std::unique_ptr<LoneSet> router(uint32_t id) {
-  return std::make_unique<LoneSet>(RouterId::first_of(id).value);
+  auto made = std::make_unique<LoneSet>(RouterId::first_of(id).value);
+  made->set.routers_in_reach = [] { return std::set{kDesk, kPortal}; };
+  return made;
 }
 
 struct UnderAMembersId : testing::Test {
@@ -394,6 +396,35 @@ TEST(OwnOrders, NoPhoneLosesItsAdmissionWhileManyAreGivenAgain) {
   }
   EXPECT_TRUE(records_agree(net));
   EXPECT_EQ(minutes_left(far, kVisitors), 0);
+}
+
+TEST(OwnOrders, WhatAThiefAdmittedUnderTheIdOfAMemberThatStaysAwayEnds) {
+  AdminNet net = town(4, 2);
+  admit(net[0].admin.records, visitor(1), 24h);
+  admit(net[1].admin.records, visitor(2), 24h);
+  ASSERT_TRUE(net.run_until([&] { return records_agree(net); }, 1min));
+  const Buffer members_disk = ExpiringFile(net[0].admin.records, {}).whole();
+  net.kill(0);
+  LoneSet thief(RouterId::first_of(hardware_of(0)).value);
+  admit(thief.set, visitor(3), 24h);
+  net[3].admin.records.hear(thief.all().at(0));
+  const auto admitted = [&] {
+    std::vector<int> numbers{1, 2, 3};
+    std::erase_if(numbers, [&](int number) { return minutes_left(net.peek(2).admin.records, number) == 0; });
+    return numbers;
+  };
+  net.run(30s);
+  ASSERT_THAT(admitted(), testing::ElementsAre(1, 2, 3));
+  revoke(net[2].admin.records, default_settings().keys.at(0));
+  net.run(5s);
+  EXPECT_THAT(admitted(), testing::ElementsAre(2));
+  net.start(0, named_settings(0));
+  const ExpiringFile loaded(net[0].admin.records, members_disk);
+  net.run(30s);
+  EXPECT_THAT(admitted(), testing::ElementsAre(1, 2));
+  net.kill(0);
+  net.run(30s);
+  EXPECT_THAT(admitted(), testing::ElementsAre(1, 2));
 }
 
 TEST(OverruledOrders, AThiefThatFillsTheirRoomEndsNoAdmissionForGood) {
