@@ -12,6 +12,7 @@
 Promotion went by that too, or by 10 s, and a refusal asked nothing.
 
 **Fix.** `Arrivals` knows [whose leases have come](../when-a-merge-is-over.md), and all three ask it. So do the waits for a former owner and for a canvass, which were 10 s.
+A phone that walked across without reconnecting was thrown off for its tentative rival in the same way (40 of 40 in a test), and now waits too. The history counts a router as catching up meanwhile.
 A ballot's answer no longer says whether its router is behind.
 
 A router beyond a link that is still opening has no route yet, so nobody awaits it. Routers that start already told each other of such links for a first start. With under ten in reach they now all do, and wait up to 8 s.

@@ -103,8 +103,10 @@ Time Entitlement::bar(Station& station, Ipv4 address) {
   if (!station.where.may_be_here() || (!station.use.shown() && station.use.ipv6_only())) return kNever;
   if (station.where.unseen()) return kNever;
   // The lease that it really uses may be among those still to come.
-  if (!readiness_.ready()) return context_.now + kAnswerWait;
-  const Mac winner = station.use.standing(address).rival.value().phone;
+  const table::Standing standing = station.use.standing(address);
+  const bool may_win = !standing.own && !standing.rival.value().firm() && readiness_.arrivals().awaited();
+  if (!readiness_.ready() || may_win) return context_.now + kAnswerWait;
+  const Mac winner = standing.rival.value().phone;
   on_barred_(station.phone, address);
   // A claim outlasts its lease a little, and is not worth a phone's connection then.
   const Duration left = table_.standing(winner, address).lapses - context_.now;

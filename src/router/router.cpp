@@ -12,7 +12,7 @@ Router::Router(Settings settings, Host& host, const Boot& boot, Time now)
   parts_->admin.views = {
       .status = [this] { return status(); },
       .leases = [this](Ipv4 address) { return leases(address, 1); },
-      .settled = [this] { return parts_->readiness.settled(); },
+      .settled = [this] { return parts_->readiness.settled() && !parts_->readiness.arrivals().awaited(); },
       .seats =
           [this] {
             return std::set<uint32_t>(parts_->store.routers().begin(), parts_->store.routers().end());

@@ -177,6 +177,17 @@ TEST_F(Pier, RefusesNoPhoneWhoseLeaseIsStillToCross) {
   for (const Phone* each : firm) EXPECT_EQ(each->naks, 0);
 }
 
+TEST_F(Pier, ThrowsNoPhoneOffWhoseLeaseIsStillToCross) {
+  ASSERT_TRUE(run_until(20s, [&] { return posts[kPier].router->status().routers == posts.size(); }));
+  ASSERT_FALSE(merged());
+  for (Phone* each : firm) roam(*each, kPier);
+  expect_that_the_firm_leases_win();
+  for (const Phone* each : firm) {
+    EXPECT_EQ(each->thrown_off, 0);
+    EXPECT_TRUE(hosts(kPier, *each));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Routes, LongMerge, testing::Values(RouteMode::anchored, RouteMode::plain));
 
 }  // namespace
