@@ -14,4 +14,4 @@ The link failed before 92 came. Router 5 then joined routers that had 57 and had
 
 **Test.** `brief-merge-leaves-no-lease-without-its-location` broke on 20 seeds of 100, and now on none.
 
-**Not covered.** The log of a router in reach is not compared. The skipped location there is one whose phone was later seen at a router that is now away, and it is replaced when the phone is next heard.
+**Not covered.** The log of a router in reach is not compared. The skipped location there is one whose phone was later seen at a router that is now away, and it is replaced when the phone is next heard (`BrokenMergeExpectedToFail`).

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/claims.hpp"
@@ -224,6 +225,28 @@ TEST_P(WholeTable, TheAuditMendsADifferenceOfAnySize) {
   EXPECT_EQ(lacking(5, kMany), 0U);
 }
 
+struct BrokenMergeExpectedToFail : WholeTable {};
+
+// Router 5 is told to skip a location of router 1's, and is cut off before the one that replaced it comes.
+TEST_P(BrokenMergeExpectedToFail, HidesNoLocationOfARouterInReach) {
+  net.cut(3, 4);
+  for (const uint32_t phone : {0, 1}) net.roam(phone, 1);
+  net.run(15s);
+  net.cut(0, 1);
+  for (uint32_t phone = 2; phone < kMany; ++phone) net.roam(phone, 0);
+  net.roam(0, 0);
+  net.run(15s);
+  net.link(0, 5, {.kbps = 96});
+  ASSERT_TRUE(net.run_until([&] { return net.peek(5).table.location(net.address(1)).known(); }, 1min));
+  net.cut(0, 5);
+  net.run(5s);
+  net.mend(3, 4);
+  net.run(1min);
+  const bool same = net.peek(5).version(net.address(0)) == net.peek(1).version(net.address(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(same), "same");
+}
+
+INSTANTIATE_TEST_SUITE_P(Table, BrokenMergeExpectedToFail, testing::Range<uint64_t>(1, 3));
 INSTANTIATE_TEST_SUITE_P(Table, WholeTable, testing::Range<uint64_t>(1, 3));
 INSTANTIATE_TEST_SUITE_P(Table, StaleWord, testing::Range<uint64_t>(1, 3));
 
