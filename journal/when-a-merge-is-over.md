@@ -35,5 +35,13 @@ One simulated run of each, on 150 routers with 7,500 phones. The district was sp
 | The merge | 795 ms | 795 ms |
 | Tables in sync | 977 ms | 984 ms |
 
+Then all 150 lost power. These are the times from a router's start until it was ready.
+
+| Power returned | Before | After |
+|---|---|---|
+| At once: median, slowest | 3.5 s, 3.5 s | 3.5 s, 3.7 s |
+| To a router every 50 ms: median, 90%, slowest | 5.0 s, 7.0 s, 9.2 s | 5.1 s, 7.5 s, 9.2 s |
+| The same, after an earlier blackout: slowest | 8.1 s | 10.1 s |
+
 A word needs one batch at each hop after the last claims, and follows them closely. So at 1,200 routers a side of under ten stays tentative for as long as its merge takes, which has been up to 19.6 s, and not for a fixed 10 s.
-A start waits longer than before only while some merge in its fragment is still under way.
+A start waits longer than before while some merge in its fragment is still under way.

@@ -19,7 +19,7 @@ constexpr uint32_t kNewestEntry = 0;
 // Addresses are written as offsets into the pool, and no two pools have the same middle.
 uint32_t name_of(const Pool& pool) { return pool.at(pool.size() / 2).value; }
 
-std::vector<Claim> read_entry(Reader in, const Context& context) {
+std::vector<Claim> read_entry(Reader in, const Context& context, table::Reading& written) {
   std::vector<Claim> records;
   const uint32_t name = in.u32();
   // The pool may have grown since.
@@ -28,6 +28,7 @@ std::vector<Claim> read_entry(Reader in, const Context& context) {
   if (name_of(pool) != name) return records;
   const table::Codec codec = table::Codec::start_reading(pool, context.now, in);
   if (!in.ok()) return records;
+  written = codec.reading();
   for (table::RunReader reader(codec, in); !reader.empty();) {
     Claim record = reader.read_claim();
     if (!reader.ok()) break;
@@ -68,18 +69,19 @@ table::Stamp read_newest(Bytes file) {
   return entries.empty() ? 0 : 1;
 }
 
-void read_copies(Bytes file, const Context& context, const std::function<void(const Claim&)>& visit) {
+void read_copies(Bytes file, const Context& context, const VisitCopy& visit) {
   const std::vector<Bytes> entries = store::read(file).entries;
   std::vector<bool> seen(context.settings.pool.size());
   std::optional<Ipv4> in_hand;
   size_t shown = 0;
   for (const Bytes entry : boost::adaptors::reverse(entries)) {
-    const std::vector<Claim> records = read_entry(Reader(entry), context);
+    table::Reading written;
+    const std::vector<Claim> records = read_entry(Reader(entry), context, written);
     for (const Claim& record : boost::adaptors::reverse(records)) {
       const uint32_t index = context.settings.pool.index(record.address);
       if (record.address != in_hand) in_hand = seen[index] ? std::nullopt : std::optional(record.address);
       seen[index] = true;
-      if (in_hand && shown++ < kMaxCopiedRecords) visit(record);
+      if (in_hand && shown++ < kMaxCopiedRecords) visit(record, written);
     }
   }
 }

@@ -16,7 +16,8 @@ void write_newest(Writer& file, table::Stamp newest);
 table::Stamp read_newest(Bytes file);
 
 // Shows the records that were written last for each address, as recalled ones with the lifetimes that they
-// had then. It stops after kMaxCopiedRecords.
-void read_copies(Bytes file, const Context& context, const std::function<void(const table::Claim&)>& visit);
+// had when they were `written`. It stops after kMaxCopiedRecords.
+using VisitCopy = std::function<void(const table::Claim& record, table::Reading written)>;
+void read_copies(Bytes file, const Context& context, const VisitCopy& visit);
 
 }  // namespace tidemesh::leasing

@@ -277,7 +277,9 @@ void Store::encode_clocks(Writer& file) {
         std::ranges::count(eras, former.era, &table::Clock::FormerEra::era) == 0)
       eras.push_back(former);
   }
-  for (const table::Clock::FormerEra& former : eras) {
+  for (table::Clock::FormerEra former : eras) {
+    // The present era dates the whole of the table's copy, so the next start must not drop it.
+    if (former.era == clock_.era()) former.left = std::max(former.left, std::ranges::max(eras).left + 1);
     entry.u32(former.left).number(former.era, table::kEraBits / 8);
     entry.u32(std::chrono::floor<table::Ticks>(context_.now - former.epoch).count());
   }

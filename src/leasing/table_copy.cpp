@@ -86,9 +86,20 @@ TableCopy::Taken TableCopy::take_in(Bytes file) {
   Taken taken;
   if (file.empty()) return taken;
   std::map<table::Era, size_t> records_by_era;
-  read_copies(file, context_, [&](const Claim& filed) {
-    const Claim record = dated(filed, table_.clock());
-    if (!table_.clock().time_of(record.deadline) || record.until <= context_.now) return;
+  // Each blackout adds an era, and the clock has room for few. Those that date the most records keep their
+  // places.
+  for (const table::Clock::FormerEra& former : table_.clock().former_eras()) {
+    if (former.left > table_.clock().from_disk(former.era, {}).left) records_by_era[former.era] = 0;
+  }
+  read_copies(file, context_, [&](const Claim& filed, table::Reading written) {
+    Claim record = dated(filed, table_.clock());
+    // Its own era may have been dropped, after many blackouts.
+    if (!table_.clock().time_of(record.deadline)) {
+      const auto then = table_.clock().time_of(written);
+      if (!then) return;
+      record.until -= std::max<Duration>(0s, context_.now - *then);
+    }
+    if (record.until <= context_.now) return;
     ++records_by_era[record.deadline.era];
     ++taken.dated;
     const table::ClaimList held = table_.claims().at(record.address);
@@ -96,8 +107,8 @@ TableCopy::Taken TableCopy::take_in(Bytes file) {
     if (accounts_for(held, record)) return;
     if (unpublished_.size() < kMaxCopiedRecords) unpublished_.push_back(record);
   });
-  // Each blackout adds an era, and the clock has room for few.
-  for (const auto& [era, records] : records_by_era) table_.keep_era(era, Seconds(1h) * records / taken.dated);
+  for (const auto& [era, records] : records_by_era)
+    table_.keep_era(era, Seconds(1h) * records / std::max<size_t>(taken.dated, 1));
   // Each router begins at its own seat, and soon comes to what the next has published. Endings go first.
   std::ranges::sort(unpublished_, {}, [&](const Claim& record) {
     return std::tuple(record.address.value - own_seat_->value, !record.ended(), record.name(),

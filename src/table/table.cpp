@@ -128,12 +128,12 @@ void Table::resume(std::span<const Claim> disk, const SavedClocks& saved) {
   // A loan keeps its borrower in place of an ending's stamp.
   for (const Claim& record : disk)
     clock_.resume_above(std::max(record.renewed, record.state == Claim::State::lent ? 0 : record.ended_at));
+  for (const Clock::FormerEra& former : saved.eras) clock_.remember(former);
   // A record has no more left than its disk says, so its era has come at least that near to its deadline.
   for (const Claim& record : disk) {
     if (record.recalled())
       clock_.remember(clock_.from_disk(record.deadline.era, record.until - Ticks(record.deadline.stamp)));
   }
-  for (const Clock::FormerEra& former : saved.eras) clock_.remember(former);
   date_claims();
   observer_.on_era_joined();
 }

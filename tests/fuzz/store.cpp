@@ -40,7 +40,7 @@ void read_as_a_copy(Bytes file) {
     if (entry.size() + 4 <= store::kMaxEntry)
       store::write_entry(copy, Writer().u32(pool.at(pool.size() / 2).value).put(entry).bytes());
   }
-  leasing::read_copies(copy.bytes(), context, [&](const table::Claim& record) {
+  leasing::read_copies(copy.bytes(), context, [&](const table::Claim& record, table::Reading /*written*/) {
     if (!table::well_formed(record, pool) || !record.recalled()) std::abort();
   });
 }

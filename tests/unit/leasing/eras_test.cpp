@@ -468,6 +468,30 @@ TEST_F(RightClocks, LeaveADeadLeaseOfAnotherEraItsAddress) {
 // A router that starts alone, with no clock, cannot tell how long it was off.
 using DeadLeaseExpectedToFail = DeadLease;
 
+// The ending names only the claim that was made after the first blackout, and the disks that knew both are
+// lost.
+TEST_F(DeadLeaseExpectedToFail, StaysDeclinedThoughItsRouterWasOffThroughTwoBlackouts) {
+  const Buffer off = std::exchange(posts[0].disk, {});
+  black_out();
+  grow_older(1min);
+  roam(*gone, 9);
+  ask_for_lease(*gone);
+  run(3s);
+  send(*gone, naming(DhcpType::decline, gone->mac, gone->address).frame());
+  run(10s);
+  for (size_t index = 0; index < posts.size(); ++index) {
+    posts[index].disk.clear();
+    start(index);
+    run(10s);
+  }
+  black_out();
+  posts[0].disk = off;
+  start(0);
+  run(15s);
+  const bool held = posts[9].router->holder(gone->address).value_or(Holder{}).phone == gone->mac;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(held), "held");
+}
+
 TEST_F(DeadLeaseExpectedToFail, IsNotRenewedAsFirmByARouterThatStartsAlone) {
   posts[0].router.reset();
   grow_older(2h);

@@ -109,7 +109,7 @@ TEST_F(Fields, SurviveTheCopyOfTheTable) {
       (records[number] = any_record()).address = context.settings.pool.at(2 + number);
     Writer out;
     write_copies(out, records, context, clock);
-    read_copies(out.bytes(), context, [&](const Claim& record) {
+    read_copies(out.bytes(), context, [&](const Claim& record, table::Reading /*written*/) {
       RC_ASSERT(record == as_recalled(records.back()));
       records.pop_back();
     });

@@ -88,5 +88,18 @@ TEST_F(FarCopy, KeepsRenewalsThatAreUnpublishedAtASecondPowerCut) {
   EXPECT_GE(left(std::ranges::min(guests, {}, left)), least - (now() - renewed) - 1s);
 }
 
+// Each begins an era, and the clock has room for 16. The last router's lease file has none of the leases.
+TEST_F(FarCopy, KeepsEveryLeaseThroughManyBlackouts) {
+  for (uint16_t number = 1; number <= 24; ++number) {
+    guests.push_back(&join(number, address(100 + number), 0));
+    run(5s);
+    cut(kLast - 1);
+    cut_power();
+    ASSERT_EQ(leases_when_ready(), guests.size());
+    mend(kLast - 1);
+    run(5s);
+  }
+}
+
 }  // namespace
 }  // namespace tidemesh::roaming::test
