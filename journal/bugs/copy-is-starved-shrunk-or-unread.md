@@ -14,9 +14,11 @@
 - A write of the copy could find a late disk before the lease file did. It could then date nothing, and replaced that copy. It now leaves it until the lease file is found, or for a minute.
 - A router that took a late disk's id started again without the copy, which its first run had taken.
 
-**Cost.** On a disk whose syncs take 0.5 to 2 s, the copy takes up to every other turn, so a save can take two syncs.
+**Cost.** On a disk whose syncs take 0.5 to 1 s, a save can wait behind the copy, and so take two syncs.
 
-**Not fixed.** With syncs of over 1 s, a write and the save before it can outlast the 5 s. Beyond 2 s no order of writes could meet them, and `status` shows the disk as faulty.
+**The fix caused a bug,** found by a tester (a model). At first the deadline held for syncs of up to 2.1 s. At 1.9 s a new phone's three saves then each took two syncs, and 22 to 33 of 80 phones waited over 10 s (`SlowSyncs.ThatAreNoFaultStillPutSavesFirst`).
+
+**Not fixed.** With syncs of over 1 s, two writes and the saves before them outlast the 5 s, and phones would wait for too long.
 There the copy still takes [one turn in eight](copy-starves-the-lease-file.md), and yields for 16 at most.
 
 **Tests.** `BusyDisk.StillHasALeaseOfFiveSecondsAgoWhenPowerFails`, `SlowCopy.HasALeaseOfFiveSecondsAgoIfPowerFailsAtTheCut` and `FarCopy.*`. The last two items of the list have none.

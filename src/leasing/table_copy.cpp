@@ -175,11 +175,12 @@ void TableCopy::write_by(Time deadline) {
     write_timer_.set(context_.timers, due, [this] { write(); });
 }
 
-// A disk that is too slow for any deadline is shown as faulty, and there the phones that wait go first.
+// A record can wait for four syncs: the last write, its own, and a save before each. Where those outlast the
+// deadline anyway, the phones that wait go first.
 Time TableCopy::yields_until() const {
   const Duration sync = store_.least_sync_time();
   if (router_lost_) return Time::min();
-  const Time latest = 2 * sync > kSyncedWithin ? last_write_ + 2 * kTurns * sync : deadline_;
+  const Time latest = 4 * sync > kSyncedWithin ? last_write_ + 2 * kTurns * sync : deadline_;
   return store_.busy() ? latest : std::min(latest, last_write_ + kTurns * sync);
 }
 

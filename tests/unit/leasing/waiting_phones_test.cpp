@@ -26,34 +26,44 @@ TEST_F(LateLink, DoesNotStopARouterThatHasBeenServingAlone) {
 }
 
 struct SlowSyncs : Street {
-  static constexpr Duration kSync = 2600ms;
-
   // The last router's disk takes that long for each write of the lease file. Counts the writes of its copy.
   void run_slowly(Duration length) {
     Post& post = posts.back();
     run_until(length, [&] {
       if (post.copy.size() != std::exchange(copy_size, post.copy.size())) ++(synced == kNever ? idle : busy);
-      if (std::exchange(post.saving, false)) synced = std::min(synced, now() + kSync);
+      if (std::exchange(post.saving, false)) synced = std::min(synced, now() + sync);
       if (now() >= synced) std::tie(post.saving, synced) = std::pair(true, kNever);
       return false;
     });
   }
+  void renew_for_two_minutes() {
+    const Phone& far = join(1, address(100), 0);
+    const Phone& near = join(2, address(101), 2);
+    for (int second = 0; second < 120; ++second) {
+      if (second == 20) idle = busy = 0;
+      ask_for_lease(far);
+      if (second % 5 == 0) ask_for_lease(near);
+      run_slowly(1s);
+    }
+  }
 
+  Duration sync = 2600ms;
   Time synced = kNever;
   size_t copy_size = 0;
   int idle = 0;
   int busy = 0;
 };
 
+TEST_F(SlowSyncs, ThatAreNoFaultStillPutSavesFirst) {
+  sync = 1600ms;
+  renew_for_two_minutes();
+  EXPECT_EQ(busy, 0);
+  EXPECT_GE(idle, 4);
+  EXPECT_LE(idle, 8);
+}
+
 TEST_F(SlowSyncs, LeaveTheCopyFewTurnsAndNoneWhileASaveWaits) {
-  const Phone& far = join(1, address(100), 0);
-  const Phone& near = join(2, address(101), 2);
-  for (int second = 0; second < 120; ++second) {
-    if (second == 20) idle = busy = 0;
-    ask_for_lease(far);
-    if (second % 5 == 0) ask_for_lease(near);
-    run_slowly(1s);
-  }
+  renew_for_two_minutes();
   EXPECT_EQ(busy, 0);
   EXPECT_GE(idle, 3);
   EXPECT_LE(idle, 5);
