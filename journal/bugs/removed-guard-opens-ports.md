@@ -1,4 +1,4 @@
-# A guard that is removed while no daemon runs opens the router's ports (open before Linux 6.6)
+# A guard that is removed while no daemon runs opens the router's ports
 
 **Cause.** Only a `tc` filter stands between phones and the router's own sockets, and only the daemon puts it back. A script that resets the interface's queues removes it.
 
@@ -23,10 +23,18 @@
 - The service lacks `CAP_SYS_ADMIN`, and so cannot read a program's name. A latch's id is kept in `control.undo`, and it is detached by its place. 0.5.1 drops that line, so its `--clean` leaves the latch.
 - For older kernels, a generic XDP program could scramble what the guard unscrambles. By reading, it would copy most frames and end GRO, so it was not built.
 
-**Test.** `test_a_routers_ports_stay_closed_if_its_guard_is_removed_while_no_daemon_runs` knocks in five ways, all of which were heard before. Under Linux 6.1 it is expected to fail.
+**Fix, before Linux 6.6.** Both packages now depend on nftables, which answers half of the objection above. The other half is met by having two lines: the ports open only if the guard is removed and the firewall is flushed too, both while no daemon runs.
+The guard gives each packet that it passes a priority, and a table of its own drops any other from `access` at the input hook.
+
+- A `netdev` chain would see more, but a saved `nft list ruleset` that names a missing device does not load at a boot.
+- An earlier release's guard sets no priority. So the table is loaded only once this daemon is in charge, and is removed before a switch. Whoever installs an earlier release by hand must run `--clean` first.
+- It costs one run of `nft` at a start. A prerouting rule of the operator's that sets priorities would close `open_ports`.
+- The manual's OpenWrt zone for guests now rejects input too.
+
+**Test.** `test_a_routers_ports_stay_closed_if_its_guard_is_removed_while_no_daemon_runs` knocks in five ways, all of which were heard before. It runs under Linux 6.1 too.
 The older test's knock by the bridge's group address could not fail, since the rig's air is a bridge and kept it.
 
 ## A radio without `ap_isolate=1`
 
-mac80211 passes a frame between stations through the interface's own egress, with the protocol `ETH_P_802_3`. So `radio_out` drops those, on each access interface or port that is hardware. `test_stations_of_one_radio_are_kept_apart_with_or_without_a_daemon` shows the leak once that filter is removed.
+mac80211 passes a frame between stations through the interface's own egress, with the protocol `ETH_P_802_3`. So `port_out` drops those, on each port, and on an access interface that is hardware. `test_stations_of_one_radio_are_kept_apart_with_or_without_a_daemon` shows the leak once that filter is removed.
 A radio whose firmware relays, or whose interface is made while no daemon runs, runs no code of ours for such a frame. The daemon's refusal stays for those.

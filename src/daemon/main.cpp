@@ -7,6 +7,7 @@
 #include "daemon/preflight.hpp"
 #include "daemon/reload.hpp"
 #include "daemon/run_files.hpp"
+#include "linux/kernel/backstop.hpp"
 #include "upgrade/releases.hpp"
 
 namespace {
@@ -106,6 +107,8 @@ int run_daemon(const shell::Hold& hold, const std::optional<shell::Slots>& slots
     const bool told_to_stop = daemon->run();
     daemon.reset();
     if (switched) retire_superseded();
+    // The next daemon may be of an earlier release, whose guard takes no packet past them.
+    if (hold.on_trial() && !(switched && told_to_stop)) os::Backstop::remove_all();
     if (hold.found_late()) {
       os::log("the disk has come, so this router goes back to its copies");
       clean_up(hold.installed_settings(), hold);

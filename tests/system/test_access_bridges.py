@@ -68,6 +68,52 @@ def test_a_guest_vlans_ports_are_isolated_and_its_hostapd_found_and_the_lan_is_l
     wait_for("a port that leaves it to be let go", lambda: not port_settings(router, "lan1")["isolated"], 2)
 
 
+@pytest.mark.parametrize("flushed", [False, True], ids=["kept", "flushed"])
+def test_phones_stay_apart_though_their_ports_rejoin_the_bridge_while_no_daemon_runs(
+        net: Network, flushed: bool) -> None:
+    """As each does when its hostapd restarts."""
+    router, _ = net.line(2)
+    phone, other = plug_in(net, router, "wlan1", "phone"), plug_in(net, router, "wlan2", "other")
+    net.start(router)
+    phone.lease()
+    phone.wait_to_ping(other.lease())
+    router.kill()
+    if flushed:
+        router.nft("flush ruleset")
+    for port in ["wlan1", "wlan2"]:
+        ip(router, f"link set {port} nomaster", f"link set {port} master br-guest")
+        other.wait_to_ping(phone.address)
+        assert not is_heard(phone, other) and not is_heard(other, phone)
+    stranger = plug_in(net, router, "wlan3", "stranger")
+    wait_for("the new port to forward", lambda: port_settings(router, "wlan3")["state"] == "forwarding")
+    assert not is_heard(stranger, phone)
+
+    router.run(BUILD / "tidemeshd", "--config", router.configure(), "--clean")
+    assert is_heard(phone, other) and "tidemesh" not in router.run("nft list tables")
+
+
+def test_phones_stay_apart_though_their_radios_are_made_anew_while_no_daemon_runs(net: Network) -> None:
+    """As OpenWrt's `wifi` does. The daemon has seen them go, and the firewall flushed."""
+    router, _ = net.line(2)
+    ports = ["wlan1", "wlan2"]
+    for port in ports:
+        plug_in(net, router, port, f"first-{port}")
+    net.start(router)
+    ip(router, *(f"link delete {port}" for port in ports))
+    router.nft("flush ruleset")
+    wait_for("the table to be put back", lambda: "tidemesh_guards" in router.run("nft list tables"))
+    router.kill()
+    phone, other = (plug_in(net, router, port, port) for port in ports)
+    wait_for("the ports to forward", lambda: all(
+        port_settings(router, port)["state"] == "forwarding" for port in ports))
+    assert not is_heard(phone, other) and not is_heard(other, phone)
+
+    router.add_bridge("br-lan")
+    ip(router, *(f"link set {port} master br-lan" for port in ports))
+    net.start(router)
+    wait_for("another bridge's ports to be let go", lambda: is_heard(phone, other))
+
+
 def test_the_ports_of_a_bridge_beneath_a_macvlan_are_isolated(net: Network) -> None:
     router, _ = net.line(2)
     router.settings["access"] = "guests"

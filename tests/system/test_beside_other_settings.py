@@ -1,6 +1,5 @@
 """The daemon shares the kernel with the operator's own rules, filters, addresses and networks."""
 
-import platform
 import re
 import socket
 import time
@@ -15,8 +14,6 @@ from test_guards_fail_closed import (CLOSED, OPEN, assert_only_open_port, distri
 
 RESOLVER = "192.168.1.53"
 PUBLIC6, PRIVATE6 = "2001:db8:aaaa::2", "fd00:9::2"
-
-HAS_TCX = tuple(map(int, re.findall(r"\d+", platform.release())[:2])) >= (6, 6)
 
 
 def ip(node: Node, *commands: str) -> None:
@@ -237,7 +234,7 @@ def test_a_guard_that_was_removed_while_no_daemon_ran_is_back_once_one_starts(ne
         assert not heard(beyond, 1)
     with listening(lamp, GATEWAY, CLOSED) as closed:
         knock(phone, GATEWAY, CLOSED)
-        assert heard(closed, 3) != HAS_TCX
+        assert not heard(closed, 3)
     lamp.start()
     lamp.wait_ready()
     phone.wait_to_ping(SERVER)

@@ -8,10 +8,9 @@ import pytest
 
 from rig import GATEWAY, GATEWAY_MAC, Capture, Network, Node, Phone, Router, holds_for, wait_for
 from rig.border import SERVER, SERVER6
-from rig.open_bug import open_bug, the_bug
 from rig.packets import udp_packet
 from rig.providers import connect, family_of
-from test_beside_other_settings import HAS_TCX, ip
+from test_beside_other_settings import ip
 from test_border import PUBLIC
 from test_border_firewall import on_both_kernels, online_phone, source_seen
 from test_guards import BRIDGE_GROUP
@@ -296,7 +295,6 @@ def knocks_heard(phone: Phone, lamp: Router) -> list[str]:
 
 
 @on_both_kernels
-@open_bug("before Linux 6.6, a program can be attached only to a queue", condition=not HAS_TCX)
 def test_a_routers_ports_stay_closed_if_its_guard_is_removed_while_no_daemon_runs(
         net: Network, kernel: str) -> None:
     _, border, lamp = district(net)
@@ -309,11 +307,12 @@ def test_a_routers_ports_stay_closed_if_its_guard_is_removed_while_no_daemon_run
     phone.lease()
     lamp.kill()
     net.start(lamp)
+    phone.wait_to_ping(GATEWAY)
+    phone.wait_to_ping(GATEWAY6)
     lamp.kill()
     for interface in ["br-guest", "wlan1"]:
         lamp.run(f"tc qdisc delete dev {interface} clsact")
-    with the_bug():
-        assert knocks_heard(phone, lamp) == []
+    assert knocks_heard(phone, lamp) == []
     lamp.run(*lamp.program, "--clean", "--config", lamp.configure())
     ip(lamp, f"address add {GATEWAY}/14 dev br-guest", f"address add {GATEWAY6}/46 dev br-guest nodad",
        f"link set br-guest address {GATEWAY_MAC}")

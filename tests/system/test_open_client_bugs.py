@@ -77,7 +77,6 @@ def test_the_only_border_is_used_beside_a_stock_routers_default_route(net: Netwo
         holds_for("the phone is online", lambda: any(phone.pings(SERVER) for _ in range(10)), 30)
 
 
-@open_bug("the access interface has the gateway's address, and Linux answers for it on every interface")
 def test_a_border_with_phones_does_not_answer_arp_for_its_providers_gateway(net: Network) -> None:
     provider, border, lamp = behind_carrier(net, f"{GATEWAY}/10", access=True)
     ip(border, *UPLINKS["subnet"])
@@ -89,9 +88,8 @@ def test_a_border_with_phones_does_not_answer_arp_for_its_providers_gateway(net:
     ip(customer, "address add 100.90.1.3/10 dev neighbour", "link set neighbour up")
     customer.wait_to_ping("100.90.1.2")
     # A macvlan does not hear its own parent, so only the border can answer.
-    with the_bug():
-        holds_for("no answer", lambda: not customer.pings(GATEWAY) and "lladdr" not in customer.run(
-            f"ip neighbour show {GATEWAY}"), 5)
+    holds_for("no answer", lambda: not customer.pings(GATEWAY) and "lladdr" not in customer.run(
+        f"ip neighbour show {GATEWAY}"), 5)
 
 
 @pytest.mark.parametrize("way", ["uplink", "multipath"])
@@ -159,7 +157,6 @@ def tunnel(*nodes: Node) -> Iterator[None]:
             os.close(end)
 
 
-@open_bug("lan_in is attached only to interfaces with a MAC address")
 def test_an_opened_office_answers_by_a_tunnel(net: Network) -> None:
     _, border, lamp = street(net, open_prefixes=[OFFICES])
     office = net.node("office")
@@ -169,8 +166,7 @@ def test_an_opened_office_answers_by_a_tunnel(net: Network) -> None:
         net.start(border, lamp)
         with bound(online(net, lamp)) as near, bound(office, OFFICE) as far:
             wait_for("the office to hear", lambda: near.sendto(b"hello", far.getsockname()) and heard(far, 0.5))
-            with the_bug():
-                wait_for("an answer", lambda: is_answered(near, far), 10)
+            wait_for("an answer", lambda: is_answered(near, far), 10)
 
 
 @pytest.mark.long

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "linux/bpf/checks.hpp"
 #include "linux/bpf/copies.hpp"
 #include "linux/bpf/forward.hpp"
 #include "linux/bpf/garden.hpp"
@@ -67,8 +68,9 @@ INLINE bool answers_kernels_solicitation(__sk_buff* frame, const Packet& packet)
 }
 
 // The kernel takes the frame for another host's: by the latch, or since an interface that is not a bridge
-// keeps its own MAC address.
+// keeps its own MAC address. The priority takes it past os::Backstop.
 INLINE int give_to_kernel(__sk_buff* frame) {
+  frame->priority = kPassedGuard;
   helper<BPF_FUNC_skb_change_type>(frame, PACKET_HOST);
   return kPass;
 }
@@ -169,9 +171,21 @@ extern "C" SECTION("tc") int port_in(__sk_buff* frame) {
   return would_miss_guard(frame) ? drop(not_for_phones) : kPass;
 }
 
-// Linux's Wi-Fi stack gives this protocol to each frame that it passes from one station to another.
-extern "C" SECTION("tc") int radio_out(__sk_buff* frame) {
-  return frame->protocol == swapped<__u16>(ETH_P_802_3) ? TC_ACT_SHOT : kPass;
+// The router passes on only frames that were addressed to it, and a bridge only those that were not.
+INLINE bool is_bridged_from_phone(__sk_buff* frame) {
+  const __u32 from = frame->ingress_ifindex;
+  if (frame->pkt_type == PACKET_HOST || from == 0 || from == tables.access) return false;
+  for (const __u32 port : tables.other_ports) {
+    if (port == from) return false;
+  }
+  return true;
+}
+
+// No frame goes from phone to phone without a guard. Unlike a port's isolation, this outlasts its leaving the
+// bridge, and holds against a new port. Linux's Wi-Fi stack gives that protocol to each frame that it passes
+// from one station to another.
+extern "C" SECTION("tc") int port_out(__sk_buff* frame) {
+  return frame->protocol == swapped<__u16>(ETH_P_802_3) || is_bridged_from_phone(frame) ? TC_ACT_SHOT : kPass;
 }
 
 }  // namespace tidemesh::bpf

@@ -15,6 +15,8 @@ inline constexpr __u16 kCheckAnswer = 0x88b5;
 inline constexpr __u32 kPassedFirewall = 0x74696465;
 // That which uplink_in gives a datagram for a port of the border's on which nothing listens.
 inline constexpr __u32 kNoListener = 0x74690001;
+// That which the guard gives a packet for the router itself.
+inline constexpr __u32 kPassedGuard = 0x74690002;
 
 // What uplink_in makes of the first 32 bits of a border's inner address, and the firewall undoes. No network
 // begins so in either family, and every checksum stays right.

@@ -2,6 +2,7 @@
 
 #include "linux/bpf/border.hpp"
 #include "linux/bpf/holders.hpp"
+#include "linux/bpf/stand_in.hpp"
 #include "linux/bpf/strays.hpp"
 
 // What may enter the district from a router's other interfaces.
@@ -21,16 +22,28 @@ INLINE bool answers_phone(__sk_buff* frame, const Packet& packet) {
   return is_open(asked) || is_resolver(asked);
 }
 
+INLINE bool needs_hub(__sk_buff* frame, Packet& packet, __u32 offset) {
+  return frame->pkt_type == PACKET_HOST && !is_of_a_vlan(frame) && packet.read(frame, offset) && !packet.v6 &&
+         index_of(packet, packet.destination) != kOutside && answers_phone(frame, packet) &&
+         lookup<__u8>(&own_addresses, &packet.destination) == nullptr &&
+         look_up(frame, packet, frame->ifindex).kind == Way::maybe_local;
+}
+
 // For a border's interface behind which phones may reach some hosts. If it does not forward IPv4, their
 // answers come in by the hub, which does. Every other packet is left as it is.
 extern "C" SECTION("tc") int lan_in(__sk_buff* frame) {
   Packet packet;
-  if (frame->pkt_type != PACKET_HOST || !packet.read(frame, ETH_HLEN) || packet.v6) return kPass;
-  if (is_of_a_vlan(frame)) return kPass;
-  if (index_of(packet, packet.destination) == kOutside || !answers_phone(frame, packet)) return kPass;
-  if (lookup<__u8>(&own_addresses, &packet.destination) != nullptr) return kPass;
-  if (look_up(frame, packet, frame->ifindex).kind != Way::maybe_local) return kPass;
-  return come_in_by_hub(frame);
+  return needs_hub(frame, packet, ETH_HLEN) ? come_in_by_hub(frame) : kPass;
+}
+
+// The same for one with no Ethernet header. A frame loses a tunnel's outer headers as it comes in again.
+extern "C" SECTION("tc") int tunnel_in(__sk_buff* frame) {
+  if (frame->protocol != swapped<__u16>(ETH_P_IP)) return kPass;
+  Packet packet;
+  const __u32 offset = offset_in_tunnel(frame);
+  if (!needs_hub(frame, packet, offset)) return kPass;
+  if (offset != 0) return helper<BPF_FUNC_redirect>(frame->ifindex, __u64{BPF_F_INGRESS});
+  return add_ethernet_header(frame, packet) ? come_in_by_hub(frame) : drop(not_routable);
 }
 
 // The border itself must stay in reach, whatever has become of its firewall.
@@ -78,9 +91,18 @@ INLINE bool is_ipv6_unicast(__sk_buff* frame) {
          load(frame, ETH_HLEN + __builtin_offsetof(ipv6hdr, daddr), first) && first != 0xff;
 }
 
+// The kernel would answer for the access interface, and so pass for a provider's gateway with that address.
+INLINE bool asks_for_gateway(__sk_buff* frame) {
+  Arp arp;
+  return frame->protocol == swapped<__u16>(ETH_P_ARP) && tables.uplink_has_gateway == 0 &&
+         load(frame, ETH_HLEN, arp) && arp.is_request() && swapped(arp.target) - tables.pool == kGateway &&
+         arp.sender != arp.target;
+}
+
 // An uplink may have no link-layer header, as PPP has none.
 extern "C" SECTION("tc") int uplink_in(__sk_buff* frame) {
   if (frame->pkt_type == PACKET_OTHERHOST || is_of_a_vlan(frame)) return kPass;
+  if (asks_for_gateway(frame)) return TC_ACT_SHOT;
   if (frame->pkt_type != PACKET_HOST) return is_ipv6_unicast(frame) ? drop(not_routable) : kPass;
   // With br_netfilter, a bridge has run the firewall's first rules already, and they do not run again.
   const bool may_latch = priority_of(frame) != kPassedFirewall;

@@ -25,6 +25,7 @@ inline constexpr __u32 kSenders = 128;
 inline constexpr __u32 kTalkers = 1024;
 inline constexpr __u32 kOpenPorts = 9;
 inline constexpr __u32 kInboundInterfaces = 16;
+inline constexpr __u32 kOtherPorts = 64;
 inline constexpr __u32 kPeerBorders = 8;
 inline constexpr __u32 kOwnAddresses = 1024;
 inline constexpr __u32 kNetworks = 512;
@@ -210,9 +211,11 @@ struct Tables {
   __u32 uplink;
   UplinkQueue queue;
   __u32 inbound[kInboundInterfaces];  // from which hosts may call phones
+  __u32 other_ports[kOtherPorts];     // of the bridges beneath `access`, with no phones behind them
   // The exits of the others whose answers may come here, and then zeros: IPv6, then IPv4.
   __u32 peer_borders[2][kPeerBorders];
   __u32 uplink_is_ethernet;
+  __u32 uplink_has_gateway;   // as an address of its own
   __u32 latch_may_be_missed;  // since another filter comes before uplink_in
   __u32 holders_reviewed;     // the second at which the daemon last did so
   __u32 has_flowtable;        // so answers may pass the firewall by

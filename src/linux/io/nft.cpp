@@ -13,8 +13,11 @@ namespace {
 constexpr const char* kProgram = "/usr/sbin/nft";
 constexpr size_t kLongestOutput = 1 << 20;
 
-void run_nft(std::vector<std::string> arguments) {
-  const std::string doing = fmt::format("a border needs nftables, and cannot run {}", kProgram);
+void run_nft(std::vector<std::string> arguments, const char* family = "inet",
+             const char* table = kFirewallTable) {
+  const std::string doing =
+      fmt::format("{} needs nftables, and cannot run {}",
+                  table == std::string_view(kFirewallTable) ? "a border" : "it", kProgram);
   std::array<int, 2> ends{};
   check(pipe2(ends.data(), O_CLOEXEC), doing);
   const Fd from_child(ends[0]);
@@ -36,12 +39,12 @@ void run_nft(std::vector<std::string> arguments) {
   if (waitpid(child, &status, 0) == child && status == 0) return;
   // The first line has the cause, and the rest quotes the whole table.
   const std::string cause(output.begin(), std::ranges::find(output, '\n'));
-  fail(ECANCELED, fmt::format("nft refuses the table inet {} ({})", kFirewallTable, trim(cause)));
+  fail(ECANCELED, fmt::format("nft refuses the table {} {} ({})", family, table, trim(cause)));
 }
 
 // Only a table that exists can be deleted.
-std::string removal(const char* table) {
-  return fmt::format("table inet {0}\ndelete table inet {0}\n", table);
+std::string removal(const char* table, const char* family = "inet") {
+  return fmt::format("table {1} {0}\ndelete table {1} {0}\n", table, family);
 }
 
 std::string replacement(const FirewallText& text) {
@@ -50,6 +53,13 @@ std::string replacement(const FirewallText& text) {
 }
 
 }  // namespace
+
+void replace_table(const char* family, const char* table, const std::string& chains) {
+  run_nft({fmt::format("{}table {} {} {{\n{}}}\n", removal(table, family), family, table, chains)}, family,
+          table);
+}
+
+void remove_table(const char* family, const char* table) { run_nft({removal(table, family)}, family, table); }
 
 void load_firewall(const FirewallText& text) { run_nft({replacement(text)}); }
 

@@ -43,7 +43,11 @@ class Descent {
     found.bridges.push_back(link);
     const std::set<int> members = vlan != 0 ? read_members(netlink_, vlan) : std::set<int>{};
     for (const Link& port : links_) {
-      if (port.bridge != link.index || (vlan != 0 && !members.contains(port.index))) continue;
+      if (port.bridge != link.index) continue;
+      if (vlan != 0 && !members.contains(port.index)) {
+        found.others.push_back(port);
+        continue;
+      }
       found.ports.push_back(port);
       from(port, 0, depth + 1);
     }

@@ -93,6 +93,7 @@ InterfaceSetup::Outcome InterfaceSetup::look(const Wishes& wishes) {
   list_mesh_links();
   attempt(roles_.access, [&] { guard_access(); });
   publish(kernel_.programs.tables().access, state().access);
+  attempt(roles_.access, [&] { keep_backstops(wishes.in_charge); });
   attempt("all", [&] { set_up_forwarding(); });
   attempt(roles_.access, [&] { set_up_access(); });
   attempt(roles_.uplink, [&] { set_up_uplink(wishes.in_charge); });
@@ -122,6 +123,7 @@ InterfaceSetup::Outcome InterfaceSetup::look(const Wishes& wishes) {
 }
 
 InterfaceSetup::Outcome InterfaceSetup::glance(const Wishes& wishes) {
+  for (Backstop* each : {&closed_ports_, &no_bridging_}) each->mend();
   return undo_.sysctls().unchanged() ? Outcome{state(), outcome_.errors} : look(wishes);
 }
 
@@ -292,6 +294,9 @@ void InterfaceSetup::guard_access() {
   require_ethernet(*link);
   attempt(link->name, [&] { note_change(link->index, undo_.latch(*link, kernel_.programs.access_latch)); });
   outcome_.state.beneath_access = find_access_ports(netlink_, state().links, *link);
+  const std::vector<Link>& others = state().beneath_access.others;
+  for (size_t i = 0; i < bpf::kOtherPorts; ++i)
+    publish(kernel_.programs.tables().other_ports[i], i < others.size() ? others[i].index : 0);
   for (const Link& port : state().beneath_access.ports) attempt(port.name, [&] { guard_port(port); });
   guard(*link, [&] {
     return kernel_.filters.attach_in_turn(netlink_, link->index, Side::ingress, kernel_.programs.access_in);
@@ -300,7 +305,7 @@ void InterfaceSetup::guard_access() {
     Filters::detach_egress(netlink_, link->index);
     Shaper::remove(netlink_, link->index);
   }
-  keep_stations_apart(*link);
+  if (link->is_hardware) keep_stations_apart(*link);
   // A radio's own address is its BSSID, which must differ from router to router.
   link->is_bridge ? undo_.set_mac(*link, kGatewayMac) : undo_.add_mac(*link, kGatewayMac);
   // A bridge that did not know the address would send phones' frames out of all its ports.
@@ -322,8 +327,21 @@ void InterfaceSetup::guard_port(const Link& port) {
 
 // The daemon refuses a radio that would pass frames between them, but hostapd can start while none runs.
 void InterfaceSetup::keep_stations_apart(const Link& link) {
-  if (link.is_hardware && Filters::has_queue(netlink_, link.index))
-    Filters::attach(netlink_, link.index, Side::egress, kernel_.programs.radio_out);
+  if (Filters::has_queue(netlink_, link.index))
+    kernel_.filters.attach_in_turn(netlink_, link.index, Side::egress, kernel_.programs.port_out);
+}
+
+// Most routers need neither, and so never run nft.
+void InterfaceSetup::keep_backstops(bool in_charge) {
+  const Link* access = find(roles_.access);
+  if (access == nullptr && !roles_.access.empty()) return;  // it may come back while no daemon runs
+  const std::vector<Link>& ports = state().beneath_access.ports;
+  no_bridging_.part(ports, state().links);
+  if (access == nullptr || latches_on(access->index)) {
+    closed_ports_.remove();
+  } else if (in_charge || closed_ports_.stands()) {  // until then the guard may be an earlier release's
+    closed_ports_.close_ports(*access, ports);
+  }
 }
 
 void InterfaceSetup::set_up_forwarding() {
@@ -441,7 +459,7 @@ std::set<int> InterfaceSetup::links_to(const Networks& networks) {
   if (!ranges.empty()) links.merge(links_into(netlink_, ranges));
   for (const Link& link : state().links) {
     const bool has_role = link.name == kHubName || roles_.has(link.name);
-    if (has_role || !link.mac || link.name == "lo") links.erase(link.index);
+    if (has_role || link.name == "lo") links.erase(link.index);
   }
   return links;
 }
@@ -450,7 +468,8 @@ std::set<int> InterfaceSetup::links_to(const Networks& networks) {
 void InterfaceSetup::let_answers_in(const Link& link) {
   if (undo_.sysctls().read("ipv4/conf/" + link.name + "/forwarding") != "0") return;
   undo_.note_programs(link);
-  Filters::attach(netlink_, link.index, Side::ingress, kernel_.programs.lan_in);
+  Filters::attach(netlink_, link.index, Side::ingress,
+                  link.mac ? kernel_.programs.lan_in : kernel_.programs.tunnel_in);
 }
 
 // A port has room for one of our programs, and a guard comes first.
@@ -472,11 +491,26 @@ void InterfaceSetup::take_packets_in(const Link& hub) {
   set(hub, "ipv4", "accept_local", "1");  // errors for the internet come from the gateway's address
   const Prefix gateway = Prefix::of(kernel_.pool.gateway(), 32);
   const Link* uplink = find(roles_.uplink);
-  const bool in_the_way = std::ranges::any_of(addresses_, [&](const LinkAddress& own) {
+  const auto shares_subnet = [&](const LinkAddress& own) {
     return own.address.v4 && own.address != gateway &&
-           (Prefix::of(own.address.ipv4(), own.subnet_length).contains(gateway) ||
-            is_neighbour_on(netlink_, own.link, gateway));
+           Prefix::of(own.address.ipv4(), own.subnet_length).contains(gateway);
+  };
+  const bool in_the_way = std::ranges::any_of(addresses_, [&](const LinkAddress& own) {
+    return shares_subnet(own) ||
+           (own.address.v4 && own.address != gateway && is_neighbour_on(netlink_, own.link, gateway));
   });
+  // Linux answers ARP on every interface for the addresses of all, and so would pass for that subnet's
+  // gateway. uplink_in sees to the uplink, whose address may have a peer, which this setting would hide.
+  publish(kernel_.programs.tables().uplink_has_gateway,
+          uplink != nullptr && has_address(addresses_, uplink->index, gateway) ? 1 : 0);
+  for (const LinkAddress& own : addresses_) {
+    const auto link = std::ranges::find(state().links, own.link, &Link::index);
+    if (!shares_subnet(own) || link == state().links.end() || roles_.access.empty()) continue;
+    if (link->name == roles_.access || link->name == roles_.uplink) continue;
+    const std::string ignoring = "ipv4/conf/" + link->name + "/arp_ignore";
+    undo_.sysctls().read(ignoring) == "0" ? set(*link, "ipv4", "arp_ignore", "1")
+                                          : undo_.keep_sysctl(ignoring);
+  }
   if (!in_the_way && roles_.uplink.empty()) ensure_address(hub, gateway, 32, RT_SCOPE_LINK);
   // The access interface has it all the same, so the provider's ARP would seem to come from this router.
   if (in_the_way && uplink != nullptr && !roles_.access.empty()) set(*uplink, "ipv4", "accept_local", "1");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "linux/kernel/access_ports.hpp"
+#include "linux/kernel/backstop.hpp"
 #include "linux/kernel/kernel.hpp"
 #include "linux/kernel/undo.hpp"
 
@@ -73,6 +74,7 @@ class InterfaceSetup {
   void guard_access();
   void guard_port(const Link& port);
   void keep_stations_apart(const Link& link);
+  void keep_backstops(bool in_charge);
   void set_up_forwarding();
   void set_up_tracking();
   void set_up_access();
@@ -96,6 +98,8 @@ class InterfaceSetup {
   Kernel& kernel_;
   Netlink& netlink_;
   Undo undo_;
+  Backstop closed_ports_{Backstop::Kind::ports};
+  Backstop no_bridging_{Backstop::Kind::bridging};
   Outcome outcome_;
   std::vector<LinkAddress> addresses_;
   int access_before_ = 0;

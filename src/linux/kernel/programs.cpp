@@ -124,12 +124,13 @@ Programs::Programs(const Pool& pool, bool border, const bpf_object* object)
   port_in = program("port_in");
   access_latch = program("access_latch");
   port_latch = program("port_latch");
-  radio_out = program("radio_out");
+  port_out = program("port_out");
   mesh_port_in = program("mesh_port_in");
   mesh_in = program("mesh_in");
   mesh_out = program("mesh_out");
   hub_out = program("hub_out");
   lan_in = program("lan_in");
+  tunnel_in = program("tunnel_in");
   uplink_in = program("uplink_in");
 }
 

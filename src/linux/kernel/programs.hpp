@@ -32,12 +32,13 @@ class Programs : public Maps {
   Program port_in;  // of an access bridge
   Program access_latch;
   Program port_latch;
-  Program radio_out;
+  Program port_out;
   Program mesh_port_in;
   Program mesh_in;
   Program mesh_out;
   Program hub_out;
   Program lan_in;
+  Program tunnel_in;
   Program uplink_in;
 
  private:

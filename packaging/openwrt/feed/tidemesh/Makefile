@@ -24,6 +24,7 @@ define Package/tidemesh
   CATEGORY:=Network
   TITLE:=Mesh router that lets phones keep their address while they roam
   DEPENDS:=@(aarch64||mips||mipsel) +kmod-sched-core +kmod-sched-bpf +nftables +kmod-nft-nat +kmod-nft-fib \
+    +kmod-nft-bridge \
     +kmod-nf-conntrack-netlink
 endef
 
