@@ -16,7 +16,7 @@ commits that it names. The [manual](../README.md#documentation) describes the pr
 ## Bugs
 
 Each says who found it, how it showed, its cause, the fix and its cost, and its test. An id that begins with K was known when 0.3.0 was released, and one with N was
-found later. Those that are still open are among the [known issues](../docs/known-issues.md).
+found later. Those that are still open are among the [known issues](../README.md#known-issues).
 
 - [N1: a late RELEASE ended the phone's next lease](bugs/n1-late-release.md)
 - [N2: a running firm lease was ended, because stamps were taken for time](bugs/n2-stamps-taken-for-time.md)

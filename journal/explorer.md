@@ -336,7 +336,7 @@ All are `explore --exits --most-routers 16`, in the simulator. An earlier 9 of 1
 | 9110849 | A stranded call's wait began again after 2 s off the air. | A limit: `stranded-call-waits-again-after-a-gap` |
 | 9105515 | A call lost 1.01 s at its border's death. | Not traced |
 
-[Known issues](../docs/known-issues.md) has the rest. Of its older seeds, 72016465, 1042370, 91000184, 574782, 3100433 and 730285 pass at df6b3ce2. Their causes were never found, and may only have moved to other seeds.
+[Known issues](../README.md#known-issues) has the rest. Of its older seeds, 72016465, 1042370, 91000184, 574782, 3100433 and 730285 pass at df6b3ce2. Their causes were never found, and may only have moved to other seeds.
 71026227 still failed, and is now `lease-stays-tentative-long-after-a-merge`.
 
 ## The final daemon of 0.6
@@ -364,4 +364,4 @@ A tester (a model) ran `explore --most-routers 16` on 215cf77f, from seed 200000
 | `small_fragment` | 20000499, 20006715 | A phone waited while free addresses were on loan, or out of reach. | Like `loser-waits-for-loans-to-other-phones` and `remnants-of-two-districts-meet` |
 | | 20004533, 20005135, 20014636 | A lease was not promoted after a merge or a very slow link. All had leases of 10 s. | Like `lease-stays-tentative-long-after-a-merge` |
 
-The other twelve were not traced, and are in the [known issues](../docs/known-issues.md#failures-that-were-not-traced).
+The other twelve were not traced, and are in the [known issues](untraced.md).

@@ -143,7 +143,7 @@ No valid run of a generated workload broke one at 7b659db, short of the limit on
 | `day --seconds 60 --seed 724`, on the Zen 3, at b472253 | `conflict_settled` and `tables_equal`, once each. The report was not kept, and [no search](catch-up.md#rows-that-came-too-late) has found how a table could lose a location. |
 | `arrivals` on four 8-core machines, which are too few | Four runs were void, and three of them [broke checks](several-machines.md). |
 
-The [explorer's](../docs/known-issues.md) and the [audit's](independent-check.md#runs) failures have their own lists.
+The [explorer's](../README.md#known-issues) and the [audit's](independent-check.md#runs) failures have their own lists.
 
 ## On several machines
 

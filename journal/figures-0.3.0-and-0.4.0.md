@@ -196,4 +196,4 @@ The target is 5,000 routers with 250,000 phones. That needs about 80 GB, and has
 | `arrivals`, and 2,400 routers, on several machines | [See above](#on-several-machines). Those runs were void too. |
 | `arrivals --slow 40`, simulated | `roam_reached`, 5 times on one seed of two: the far end reaches a new phone just after its 2 s. See [Limits](#limits). |
 
-The [explorer's](../docs/known-issues.md) and the [audit's](independent-check.md#runs) failures have their own lists.
+The [explorer's](../README.md#known-issues) and the [audit's](independent-check.md#runs) failures have their own lists.

@@ -153,7 +153,7 @@ These searches find no fault, on the rules as of 780de1c:
 
 `--requests 2 --stale-requests 1 --crashes 1 --waits 1 --recalls 1` and `--apart --requests 3 --stale-requests 1` were stopped unfinished.
 
-**Still open.** One seed in 15,000 [fails](../docs/known-issues.md), from one in 1,300. A search asks one lender at a time. On a line of 30 slow links with a crowd, each refusal costs 12 s. Asking several at once would tie up several addresses for each phone, and was not tried.
+**Still open.** One seed in 15,000 [fails](../README.md#known-issues), from one in 1,300. A search asks one lender at a time. On a line of 30 slow links with a crowd, each refusal costs 12 s. Asking several at once would tie up several addresses for each phone, and was not tried.
 The code grew again, from 2,322 lines in `src/ownership` and `src/leasing` to 2,562.
 
 ## The waits that keep an arc safe
