@@ -6,6 +6,6 @@
 
 **Cause.** A router says that it is enrolled by the records that it has, and its row names no operator's key. An order that it refuses is only logged and counted.
 
-**Still open.**
+**Fix.** A row has the fingerprint of its operator's key, which costs about five bytes. The router that is asked lists a fault for one that differs from its own, and counts it as not enrolled. `set` names it as unconfirmed.
 
-**Test.** `test_revoke_refuses_to_shut_out_a_router_with_the_last_operators_key` is expected to fail.
+**Test.** `test_revoke_refuses_to_shut_out_a_router_with_the_last_operators_key`, which was expected to fail.

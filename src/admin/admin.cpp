@@ -111,6 +111,7 @@ Health Admin::health() const {
                 .fault_texts = installation.faults()};
   health.faults = health.fault_texts.size();
   std::ranges::transform(context_.settings.keys, std::back_inserter(health.keys), fingerprint);
+  if (context_.settings.operator_key) health.operator_key = fingerprint(*context_.settings.operator_key);
   if (const std::optional<PublicKey> key = installation.public_key(); key && context_.settings.operator_key) {
     const auto member = find_member(records, context_.id.hardware());
     const bool enrolled = member && !member->revoked && member->key == key;

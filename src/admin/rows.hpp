@@ -40,12 +40,13 @@ struct Health {
   std::optional<Load> load;
   std::optional<UpdateState> update;
   std::optional<std::string> public_key;  // empty once it is enrolled
+  std::optional<uint32_t> operator_key;   // its fingerprint
   uint32_t faults = 0;                    // as many as its `status` lists
   std::vector<std::string> fault_texts;   // these travel in rows of their own
   // These lie in the middle of a row, so a later release adds its own at the row's end instead.
   auto fields() {
     return std::tie(version, keys, staged, ready, disk_failing, uplink, phones, exit, load, update,
-                    public_key, faults);
+                    public_key, operator_key, faults);
   }
 };
 

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "admin/terms.hpp"
 #include "commands/link_load_line.hpp"
 #include "linux/io/state_files.hpp"
 #include "linux/io/system.hpp"
@@ -192,6 +193,8 @@ std::shared_ptr<const Roster::List> Roster::list() {
         {row, true, list->asked - Seconds(row.seconds), list->asked, answers[row.hardware] > 1});
     if (const auto found = faults.find(row.hardware); found != faults.end())
       list->entries.back().row.health.value().fault_texts.assign(found->second.begin(), found->second.end());
+    if (const auto& own = admin_.context().settings.operator_key; own && row.health->operator_key)
+      list->entries.back().other_operator = row.health->operator_key != admin::fingerprint(*own);
     if (row.health->load) list->border_names[row.hardware] = row.name;
     if (row.links.size() == Row::kMostLinks)
       std::ranges::copy(other_links[row.hardware], std::back_inserter(list->entries.back().row.links));
@@ -297,6 +300,11 @@ Json router_line(const Roster::Entry& entry, const Roster::List& list,
   line["enrolled"] = health.public_key && health.public_key->empty();
   if (health.public_key && !health.public_key->empty())
     line["public_key"] = to_hex(os::bytes_of(*health.public_key));
+  // By its own lights it is enrolled and well.
+  if (entry.other_operator) {
+    line.update({{"other_operator_key", true}, {"enrolled", false}, {"faults", health.faults + 1}});
+    line["fault_texts"].push_back("it has another operator_key than the router that you asked");
+  }
   if (!health.exit) return line;
   line["exit"] = short_id(*health.exit);
   if (list.border_names.contains(*health.exit)) line["exit_name"] = list.border_names.at(*health.exit);

@@ -20,6 +20,7 @@ class Roster {
     std::optional<WallTime> since;  // it started, or was last heard
     std::optional<WallTime> last_seen;
     bool shares_id = false;
+    bool other_operator = false;  // it has another operator_key than this router
   };
   // In order of name.
   struct List {

@@ -100,6 +100,7 @@ Json remark(const std::string& text) { return {{"id", nullptr}, {"name", nullptr
 // Empty if it may be enrolled. Only the operator's naming it replaces a key, since a thief can claim any id.
 std::string obstacle(const Json& router, const Member* old, const std::optional<PublicKey>& key, bool named) {
   if (router.at("shares_id")) return "another router has this id";
+  if (router.contains("other_operator_key")) return "it has another operator_key";
   if (!key)
     return router.at("ready").is_null() ? "it did not answer" : "it has no operator_key, or cannot save";
   if (old != nullptr && old->revoked && old->key == *key) return "it is revoked; empty its state_dir first";
@@ -230,7 +231,8 @@ std::vector<Json> Signer::enrol(const std::vector<std::string>& ids) const {
     const bool named = unknown.erase(short_id(id)) != 0;
     const Member* old = members.contains(id) ? &members[id] : nullptr;
     std::optional<PublicKey> key = offered_key(router);
-    if (!named && (!ids.empty() || (old != nullptr && !key))) continue;
+    if (!named && (!ids.empty() || (old != nullptr && !key && !router.contains("other_operator_key"))))
+      continue;
     if (old != nullptr && router.at("enrolled") == true) key = old->key;
     if (const std::string why = obstacle(router, old, key, named); !why.empty()) {
       // The first enrolment puts the list of borders in force, and must not take one out of use.

@@ -6,7 +6,7 @@ from rig import Network, holds_for, wait_for
 from rig.open_bug import open_bug, the_bug
 from rig.switching import install
 from rig.updating import CTL, FAST, Desk, supervised, wait_for_steps
-from test_orders_after_revoke import PAGE, enrol, retire, signed, split
+from test_orders_after_revoke import PAGE, enrol, retire, split
 from test_set import setting
 
 
@@ -30,24 +30,6 @@ def test_a_member_from_beyond_a_split_gets_the_key_by_its_own_link(net: Network,
     new_link.mend()
     with the_bug():
         wait_for("the merge", lambda: west.number("routers") == 3, 20)
-
-
-@open_bug("a router's row does not say which operator's key it has")
-def test_revoke_refuses_to_shut_out_a_router_with_the_last_operators_key(net: Network, desk: Desk) -> None:
-    earlier = Desk(desk.folder / "earlier")
-    retired, asked, missed = routers = net.line(3, operator_key=earlier.key)
-    net.start(*routers)
-    enrol(earlier, asked, *routers)
-    missed.stop()
-    for router in [retired, asked]:
-        router.reload(operator_key=desk.key)
-        router.daemon.wait_for_output("reloaded")
-    assert signed(desk, asked, "enrol").returncode == 0
-    missed.start()
-    net.settle(*routers)
-    wait_for("its answer", lambda: all(row["ready"] for row in asked.ctl("routers")))
-    with the_bug():
-        assert signed(desk, asked, "revoke", retired.name).returncode == 2
 
 
 @pytest.mark.long

@@ -170,3 +170,21 @@ def test_admissions_in_the_name_of_a_member_that_is_away_are_suspended(net: Netw
     portal.start()
     phone.wait_to_ping(SERVER)
     assert admitted(lamp) == {phone.mac}
+
+
+def test_revoke_refuses_to_shut_out_a_router_with_the_last_operators_key(net: Network, desk: Desk) -> None:
+    earlier = Desk(desk.folder / "earlier")
+    retired, asked, missed = routers = net.line(3, operator_key=earlier.key)
+    net.start(*routers)
+    enrol(earlier, asked, *routers)
+    missed.stop()
+    for router in [retired, asked]:
+        router.reload(operator_key=desk.key)
+        router.daemon.wait_for_output("reloaded")
+    assert signed(desk, asked, "enrol").returncode == 0
+    missed.start()
+    net.settle(*routers)
+    wait_for("its answer", lambda: all(row["ready"] for row in asked.ctl("routers")))
+    assert signed(desk, asked, "revoke", retired.name).returncode == 2
+    done = signed(desk, asked, "enrol")
+    assert done.returncode == 1 and "another operator_key" in done.stdout
