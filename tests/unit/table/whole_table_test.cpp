@@ -174,6 +174,17 @@ TEST_P(WholeTable, RoutersThatWakeTogetherDoNotVouchForEachOther) {
   EXPECT_EQ(fewest_when_ready(), kMany);
 }
 
+TEST_P(WholeTable, NorDoesOneThatRanAloneMeanwhile) {
+  for (const size_t i : {3, 4}) net.pause(i);
+  fill_behind_a_slow_link();
+  for (const size_t i : {3, 4}) {
+    net.resume(i);
+    net[i].upkeep->readiness.on_paused();
+  }
+  ASSERT_TRUE(net.run_until([&] { return ready(4); }, 2min));
+  EXPECT_EQ(leases(4), kMany);
+}
+
 TEST_P(WholeTable, ADistrictThatWakesTogetherServesAgain) {
   for (size_t i = 0; i < kRouters; ++i) net[i].upkeep->readiness.on_paused();
   net.run(4s);
