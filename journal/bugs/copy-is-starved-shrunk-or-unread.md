@@ -12,7 +12,7 @@
 
 - A lease file that was replaced before the router had caught up lost its eras, without which the copy cannot be dated. That happened at once when a disk came late.
 - A write of the copy could find a late disk before the lease file did. It could then date nothing, and replaced that copy. It now leaves it until the lease file is found, or for a minute.
-- A router that took a late disk's id started again without the copy, which its first run had taken.
+- A router that took a late disk's id started again without the copy, which its first run had taken. And a tester (a model) showed that a disk could come between the reading of the copy and that of the lease file. Each run now reads the copy second.
 
 **Cost.** On a disk whose syncs take 0.5 to 1 s, a save can wait behind the copy, and so take two syncs.
 

@@ -8,11 +8,7 @@ namespace tidemesh::os {
 constexpr size_t kMaxCopy = 32 << 20;
 
 CopyFile::CopyFile(EventLoop& loop, std::string folder)
-    : folder_(std::move(folder)),
-      path_(folder_ + kTableCopy),
-      file_(path_, kMaxCopy),
-      unread_(file_.read()),
-      writer_(loop) {}
+    : folder_(std::move(folder)), path_(folder_ + kTableCopy), file_(path_, kMaxCopy), writer_(loop) {}
 
 void CopyFile::read_again() {
   const auto done = [this, before = std::exchange(state_, State::busy)](const std::string& /*error*/) {
@@ -22,7 +18,7 @@ void CopyFile::read_again() {
   writer_.start([this] { found_ = file_.read(); }, done);
 }
 
-void CopyFile::reopen() {
+void CopyFile::open() {
   writer_.finish();
   unread_ = file_.read();
 }

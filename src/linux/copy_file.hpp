@@ -10,15 +10,14 @@ namespace tidemesh::os {
 // room that the leases need.
 class CopyFile final : public TableFile {
  public:
-  // Waits for the disk.
   CopyFile(EventLoop& loop, std::string folder);
 
   State state() override { return state_; }
   Buffer take() override { return std::exchange(unread_, {}); }
   void read_again() override;
   void write(Bytes bytes, bool replace) override;
-  // For another router in this process. Waits for the disk.
-  void reopen();
+  // Reads it for a router that is about to start. Waits for the disk.
+  void open();
 
  private:
   void save(Bytes bytes, bool replace);
