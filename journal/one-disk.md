@@ -33,6 +33,7 @@ Random scenarios put 2 to 12 routers on a /28, failed all disks but one, lost th
 | Guess | What broke it | Now |
 |---|---|---|
 | The steward's disk has the lease. | It ran on beyond the split, and forgot. | In a tight pool, a router that starts tells the stewards. |
+| A steward that lost its disk hears of the older claim by the flood. | On 5 seeds of 20 the claim was dated as over first. | In any pool, it tells the stewards among its eight nearest routers. |
 | A failed disk's clock stands still. | A full one took the start of each write, which has the clock and not the renewal. | Every spent lease in a damaged file rests. |
 | Only a router with an empty disk, or after a whole blackout, need abstain. | An old disk, beside a side that had kept running: 7 of 1,500 | Every router that starts does. |
 
@@ -47,7 +48,7 @@ The account of what is on two disks (`leasing/unwitnessed`) stays. Without it, e
 ## What is left
 
 The address can still be granted twice within those 2 minutes if its steward hears of the lease from no lease file (`only-disk-is-lost-and-no-other-has-the-lease`).
-That needs a steward that was beyond a split, or had a failed disk, since before the lease ran out there. In a roomy pool such a steward is not told, but few of its draws can hit the address.
+That needs a steward that was beyond a split, or had a failed disk, since before the lease ran out there. In a roomy pool a far steward is not told, but few of its draws can hit the address.
 Closing it needs every steward to remember every address that it has seen used, and so the outage of the second rule.
 
 By reading, an advertisement still goes by the claim's length, whatever disks have it.

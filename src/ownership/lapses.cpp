@@ -1,6 +1,6 @@
 #include "ownership/lapses.hpp"
 
-#include "ownership/environment.hpp"
+#include "ownership/vacancy.hpp"
 
 namespace tidemesh::ownership {
 namespace {
@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kSweepEvery = 10s;
 constexpr size_t kInALetter = 40;
 constexpr size_t kMostTold = 4096;
+constexpr size_t kNearby = 8;
 
 // The disk that had it may have failed long before its router stopped. The lease may have been renewed all
 // that time on one other disk, which is now lost.
@@ -38,11 +39,18 @@ void Lapses::add(const Environment& env, const Lapse& lapse) {
 }
 
 void Lapses::tell_stewards(Environment& env) const {
+  // After a long blackout, a large district would send a letter for every lease. The lost disk was near this
+  // router, and most of its leases were of its own arc.
+  std::vector<RouterId> listeners = env.nearest_first();
+  if (!tight(env) && listeners.size() > kNearby) listeners.resize(kNearby);
+  std::ranges::sort(listeners);
   std::map<RouterId, Lapsed> letters;
   size_t told = 0;
   for (const auto& [address, rest] : resting_) {
     const auto steward = env.ring().steward(address, env.now());
-    if (!rest.recalled || rest.until <= env.now() || !steward || steward == env.self()) continue;
+    if (!rest.recalled || rest.until <= env.now() || !steward ||
+        !std::ranges::binary_search(listeners, *steward))
+      continue;
     if (++told > kMostTold) break;
     Lapsed& letter = letters[*steward];
     letter.lapses.push_back({address, rest.phone, rest.until - env.now(), true});

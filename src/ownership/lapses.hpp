@@ -15,7 +15,8 @@ class Lapses {
   void on_spent(const Environment& env, const Claim& record);
   // Another router remembers it.
   void add(const Environment& env, const Lapse& lapse);
-  // Of the recalled ones. A steward that was beyond a split saw them run out long ago.
+  // Of the recalled ones. A steward may have lost its disk, or have seen them run out long ago beyond a
+  // split.
   void tell_stewards(Environment& env) const;
   // The address's steward may give it to that phone, without waiting for this router's news.
   void concede(const Environment& env, Ipv4 address, Mac to = {});

@@ -103,7 +103,7 @@ struct Lapse {
   auto fields() { return std::tie(address, phone, rest, recalled); }
 };
 
-// From a router that has started, to a steward that may have forgotten these leases long ago.
+// From a router that has started, to a steward that may have forgotten these leases.
 struct Lapsed {
   static constexpr Topic kTopic = Topic::lapsed;
   std::vector<Lapse> lapses;

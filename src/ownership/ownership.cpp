@@ -1,7 +1,5 @@
 #include "ownership/ownership.hpp"
 
-#include "ownership/vacancy.hpp"
-
 namespace tidemesh::ownership {
 namespace {
 
@@ -47,8 +45,7 @@ void Ownership::on_disk_read(Environment& env, std::span<const Claim> disk) {
 }
 
 void Ownership::on_ready(Environment& env) {
-  // After a long blackout, a large district would send a letter for every lease.
-  if (tight(env)) lapses.tell_stewards(env);
+  lapses.tell_stewards(env);
   steward.on_timeout(env);
   granter.on_ready(env);
 }

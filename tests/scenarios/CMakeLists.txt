@@ -26,6 +26,11 @@ add_test(NAME scenario.ten-routers-never-at-once-on-other-seeds
          COMMAND sh -c [[seq 100 | xargs -n 1 "$0" run "$1" --engine sim --threads 1 --quiet --seed]]
                  $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/ten-routers-never-at-once.sim.jsonl)
 
+# On one seed in four, the older claim is dated before the flood has taken it to its steward.
+add_test(NAME scenario.stopgap-is-lost-with-its-routers-disk-on-other-seeds
+         COMMAND sh -c [[seq 20 | xargs -n 1 "$0" run "$1" --engine sim --threads 1 --quiet --seed]]
+                 $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/stopgap-is-lost-with-its-routers-disk.sim.jsonl)
+
 # Only some seeds bring its stale route.
 add_test(NAME scenario.lone-router-meets-a-split-district-on-other-seeds
          COMMAND sh -c [[seq 300 | xargs -n 1 "$0" run "$1" --engine sim --threads 1 --quiet --seed]]
