@@ -1,6 +1,7 @@
-"""Flows that hang when a router has thousands of them, or its links are full."""
+"""Flows that hang or go short when a router has thousands of them, or its links are full."""
 
 import contextlib
+import json
 import select
 import socket
 import time
@@ -19,6 +20,7 @@ from test_open_border_bugs import needs_br_netfilter
 from test_open_client_bugs import online
 from test_open_flow_bugs import HANG_S
 from test_public_ports import bound
+from test_shared_uplink import Line
 
 TCP_REPAIR = 19
 
@@ -151,3 +153,20 @@ def test_a_flow_of_fragments_gets_out_though_its_tour_passes_a_bridge(net: Netwo
             wait_for("new calls to leave by west", lambda: seen_as(server, phone, 0) == "198.51.100.1", 90)
             with the_bug():
                 holds_for("new flows get out", gets_out, 20)
+
+
+@pytest.mark.alone
+@open_bug("a queue's turn ends after one packet, however many segments were merged into it")
+def test_a_phone_whose_segments_are_merged_gets_no_more_of_the_uplink(net: Network) -> None:
+    """GRO merges by the moment's timing, so one phone does that itself."""
+    kbps = 50_000
+    line = Line(net, uplink_kbps=kbps)
+    line.border.run(f"tc qdisc replace dev wan0 root tbf rate {kbps}kbit burst 25k latency 100ms")
+    line.phones[0].sysctl("net.ipv4.tcp_min_tso_segs", 8)
+    for node in [line.phones[0], net.air, line.lamp]:
+        for link in json.loads(node.run("ip -json link show type veth")):
+            node.run(f"ethtool --offload {link['ifname']} tx on tso on")
+    with line.busy(upward=True):
+        time.sleep(3)
+        with the_bug():
+            line.assert_shared(kbps)
