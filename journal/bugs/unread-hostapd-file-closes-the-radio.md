@@ -17,7 +17,7 @@ hostapd sends no event for a reload, and judging only at attachment would have m
 | `SET config_id`, read back | hostapd 2.10 lacks it, and later ones decide by it what a reload restarts. |
 | An entry in the list of denied stations | Chosen. A reload clears it, it denies nobody, and the next daemon finds it. |
 
-A third tester (a model) found that the first fix took `hostapd_cli -i wlan0 -a SCRIPT` for hostapd, and its script for the file. The name must now be exact.
+A third tester (a model) found that the first fix took `hostapd_cli -i wlan0 -a SCRIPT` for hostapd, and its script for the file. The name must now be exact. It also found that an operator who saved the list of denied stations passed a verdict on to the next hostapd, and that a refusal ended with the daemon. The entry now depends on when the socket was made, and either verdict binds the next daemon. A saved entry still hides a reload of the same hostapd.
 
 **Cost.** One more command each 30 s, and an entry that `--clean` leaves in hostapd until its next reload. A reload is noticed within 30 s. A hostapd older than 2.7 has no such list, and is judged at each attachment.
 

@@ -51,11 +51,6 @@ void AccessPoints::look_at(std::vector<std::string> paths, bool each) {
   next_search_ = {};
 }
 
-void AccessPoints::require_isolation(std::vector<std::string> files) {
-  if (files_ != files) std::ranges::for_each(sockets_, &Hostapd::judge_again);
-  files_ = std::move(files);
-}
-
 void AccessPoints::on_attached() {
   ++attachments_;
   next_reading_ = {};

@@ -27,7 +27,7 @@ class AccessPoints final : Hostapd::Listener {
   // ports have no hostapd.
   void look_at(std::vector<std::string> paths, bool each);
   // Refuses a radio whose file does not keep its stations apart. `files` are as for isolation_of().
-  void require_isolation(std::vector<std::string> files);
+  void require_isolation(std::vector<std::string> files) { files_ = std::move(files); }
   // Keeps in that file where sockets have been found, so that a radio that is dead at a start is missed too.
   // It waits to read the file.
   void remember_in(Disk& disk, const std::string& path);

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/chore.hpp"
+#include "base/random.hpp"
 #include "linux/io/text.hpp"
 
 namespace tidemesh::os {
@@ -21,8 +22,14 @@ constexpr int kMaxStations = 2007;  // 802.11's limit
 
 // hostapd does not say when it reads its file again, but it then forgets which stations it was told to deny.
 // So a verdict on that file is kept there, as an address that no station has. It also outlasts this daemon.
-constexpr std::string_view kMarkOfIsolation = "00:00:00:00:00:01";
-constexpr std::string_view kMarkOfRefusal = "00:00:00:00:00:02";
+// An operator may save that list for the next hostapd, so the address depends on when the socket was made.
+std::string mark_for(const std::string& socket, bool isolates) {
+  struct stat made {};
+  stat(socket.c_str(), &made);
+  const uint64_t start = mix(mix(made.st_mtim.tv_sec) + made.st_mtim.tv_nsec);
+  return fmt::format("00:00:00:{:02x}:{:02x}:{:x}{}", start % 256, start / 256 % 256, start >> 60,
+                     isolates ? 1 : 2);
+}
 
 // The suites of IEEE 802.11-2020, table 9-151, and its amendments, that have fast transitions.
 bool names_802_11r(std::string_view line) {
@@ -106,7 +113,7 @@ void Hostapd::close() {
   refusal_.clear();
   report_ = {};
   if (has_file_) unlink(own_path_.c_str());
-  attached_ = broken_ = disabled_ = judged_ = keeps_marks_ = false;
+  attached_ = broken_ = disabled_ = judged_ = keeps_marks_ = marked_as_open_ = false;
   unanswered_ = 0;
 }
 
@@ -135,21 +142,24 @@ std::string Hostapd::problem() const {
   return disabled_ ? "its radio is disabled" : problem_;
 }
 
-void Hostapd::judge(const Isolation& isolation) {
+void Hostapd::judge(Isolation isolation) {
   if (!awaits_judging()) return;
+  if (marked_as_open_ && isolation.fault.empty())
+    isolation.fault = "it last read a file that lacked ap_isolate=1";
   judged_ = isolation.known;
-  if (judged_ && keeps_marks_)
-    send(fmt::format("DENY_ACL ADD_MAC {}", isolation.fault.empty() ? kMarkOfIsolation : kMarkOfRefusal));
+  if (judged_ && keeps_marks_) send("DENY_ACL ADD_MAC " + mark_for(path_, isolation.fault.empty()));
   if (std::exchange(refusal_, isolation.fault) == isolation.fault) return;
   log("hostapd at {}: {}", path_, refusal_.empty() ? "it keeps its stations apart" : problem());
   list_soon();
 }
 
 void Hostapd::on_marks(std::string_view denied) {
-  const auto has = [&](std::string_view mark) { return denied.find(mark) != std::string_view::npos; };
+  const auto has = [&](bool isolates) {
+    return denied.find(mark_for(path_, isolates)) != std::string_view::npos;
+  };
   keeps_marks_ = true;
-  if (has(kMarkOfIsolation)) refusal_.clear();
-  judged_ = has(kMarkOfIsolation) || (judged_ && has(kMarkOfRefusal));
+  marked_as_open_ = has(false);
+  judged_ = marked_as_open_ ? judged_ : has(true);
 }
 
 Time Hostapd::poll(Time now) {

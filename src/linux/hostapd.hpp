@@ -40,10 +40,8 @@ class Hostapd {
   Time read_until() const { return socket_ ? socket_->read_until() : kNever; }
   void list_soon() { next_listing_ = {}; }
   // With a fault, its stations are thrown off. What is known stands until hostapd reads its file again.
-  void judge(const Isolation& isolation);
+  void judge(Isolation isolation);
   bool awaits_judging() const { return attached_ && !judged_; }
-  // For a refusal that may rest on the wrong file.
-  void judge_again() { judged_ &= refusal_.empty(); }
   void report_neighbours(const std::vector<roaming::Radio>& radios) { report_.want(radios); }
 
   const NeighbourReport& report() const { return report_; }
@@ -81,6 +79,7 @@ class Hostapd {
   std::string refusal_;
   bool judged_ = false;
   bool keeps_marks_ = false;
+  bool marked_as_open_ = false;
   bool disabled_ = false;
   bool has_file_ = false;
   bool attached_ = false;

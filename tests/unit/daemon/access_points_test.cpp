@@ -195,6 +195,11 @@ struct Judging : AccessPointsTest {
   void run_until_refused() {
     run_until([&] { return !faults().empty(); });
   }
+  // hostapd is then attached anew, as it would be by the next daemon.
+  void stall() {
+    for (int second = 0; second < 5; ++second) points_.poll(clock_ += 1s);
+    ASSERT_FALSE(points_.sockets().front().attached());
+  }
   void run_until_judged() {
     run(31);
     run_until([&] { return !points_.sockets().front().awaits_judging(); });
@@ -248,9 +253,7 @@ TEST_F(Judging, WhatBecomesOfTheFilesSaysNothingOfAHostapdThatHasNotReadThem) {
   write("spare.conf", "interface=wlan0\n");
   std::filesystem::remove(folder_ + "a.conf");
   run_until_judged();
-  // It stalls, and so is attached anew, as it would be by the next daemon.
-  for (int second = 0; second < 5; ++second) points_.poll(clock_ += 1s);
-  ASSERT_FALSE(points_.sockets().front().attached());
+  stall();
   run_until_judged();
   EXPECT_THAT(radio.stations, ElementsAre(kPhone));
   EXPECT_THAT(faults(), IsEmpty());
@@ -277,6 +280,31 @@ TEST_F(Judging, EachReloadIsJudged) {
     EXPECT_EQ(faults().empty(), value == 1);
     EXPECT_EQ(radio.stations.size(), value);
   }
+}
+
+TEST_F(Judging, ARefusalOutlastsTheDaemon) {
+  write("a.conf", "interface=wlan0\n");
+  start("wlan0");
+  run_until_judged();
+  write("a.conf", "interface=wlan0\nap_isolate=1\n");
+  stall();
+  run_until_judged();
+  EXPECT_THAT(faults(), ElementsAre(HasSubstr("last read a file that lacked")));
+}
+
+TEST_F(Judging, AVerdictThatWasSavedWithTheDeniedStationsIsNotTheNextHostapds) {
+  write("a.conf", "interface=wlan0\nap_isolate=1\n");
+  start("wlan0");
+  run_until_judged();
+  const std::optional<std::string> saved = servers_.front().denied;
+  const auto made = std::filesystem::last_write_time(folder_ + "wlan0");
+  servers_.clear();
+  std::filesystem::remove(folder_ + "wlan0");
+  write("a.conf", "interface=wlan0\n");
+  start("wlan0").denied = saved;
+  std::filesystem::last_write_time(folder_ + "wlan0", made + 1s);
+  run_until_judged();
+  EXPECT_THAT(faults(), ElementsAre(HasSubstr("lacks ap_isolate=1")));
 }
 
 TEST_F(Judging, ARefusalForAMissingFileEndsWhenTheFileIsBack) {
