@@ -66,12 +66,23 @@ INLINE bool sent_by_holder(__sk_buff* frame, const Packet& packet) {
   return is_holder(index_of(packet, packet.source), mac_at(frame, ETH_ALEN));
 }
 
+// Whether it is for a phone that has a route. With plain routes, only this router's phones have host entries.
+INLINE bool is_for_phone(const Packet& packet) {
+  const __u32 index = index_of(packet, packet.destination);
+  if (index >= tables.size) return false;
+  if (host_entry(index) != 0) return true;
+  const Destination key{kDestinationBits, packet.v6, packet.destination};
+  const PrefixRoute* route = lookup<PrefixRoute>(&prefixes, &key);
+  return route != nullptr && route->place != 0;  // the pool's own drops
+}
+
 // The router may have an address inside the pool, from a carrier. A phone that is leased it still gets its
 // packets.
 INLINE bool is_for_router(const Packet& packet) {
   const __u32 index = index_of(packet, packet.destination);
   if (index == kGateway) return true;
-  return host_entry(index) == 0 && lookup<__u8>(&own_addresses, &packet.destination) != nullptr;
+  return host_entry(index) == 0 && lookup<__u8>(&own_addresses, &packet.destination) != nullptr &&
+         !is_for_phone(packet);
 }
 
 INLINE bool stays_on_link(const Packet& packet) {

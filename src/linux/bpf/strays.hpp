@@ -35,7 +35,7 @@ INLINE bool restore_source(__sk_buff* frame, Packet& packet) {
 INLINE bool may_stray(const Packet& packet) {
   const __u32 to = index_of(packet, packet.destination);
   if (to == kOutbound) return owner_of(packet, packet.destination) != tables.outbound;
-  return host_entry(to) != 0 || (to == kCheckSource && packet.protocol == IPPROTO_TCP);
+  return is_for_phone(packet) || (to == kCheckSource && packet.protocol == IPPROTO_TCP);
 }
 
 INLINE const auto& peers_for(const Packet& packet) { return tables.peer_borders[opaque(!packet.v6) % 2]; }
