@@ -192,6 +192,9 @@ inline long call(Id<BPF_FUNC_skb_change_type>, __sk_buff* frame, uint32_t type) 
 }
 
 inline long call(Id<BPF_FUNC_skb_pull_data>, __sk_buff* /*frame*/, uint32_t /*size*/) { return 0; }
+inline long call(Id<BPF_FUNC_skb_vlan_push>, __sk_buff* /*frame*/, uint64_t /*type*/, uint64_t /*tag*/) {
+  return 0;
+}
 inline long call(Id<BPF_FUNC_skb_vlan_pop>, __sk_buff* /*frame*/) { return 0; }
 
 inline long call(Id<BPF_FUNC_redirect>, uint32_t interface, uint64_t flags) {

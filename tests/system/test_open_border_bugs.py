@@ -142,7 +142,6 @@ def test_a_host_on_the_lan_answers_what_the_operators_dnat_leads_to_it(net: Netw
 
 
 @needs_br_netfilter
-@open_bug("the bridge runs netfilter's prerouting before the router's programs")
 def test_a_lampposts_own_firewall_stops_no_phone(net: Network) -> None:
     server, border, lamp = street(net)
     lamp.sysctl("net.bridge.bridge-nf-call-iptables", 1)
@@ -156,12 +155,10 @@ def test_a_lampposts_own_firewall_stops_no_phone(net: Network) -> None:
         near.settimeout(30)
         near.connect(listener.getsockname())
         near.send(b"hello")
-        with the_bug():
-            assert heard(listener, 10)
+        assert heard(listener, 10)
 
 
 @needs_br_netfilter
-@open_bug("the bridge joins the fragments, and no program may grow so long a packet to wrap it")
 def test_a_long_datagram_opens_a_flow_at_a_borders_own_radio(net: Network) -> None:
     providers = Providers(net, link_kbps=100_000)
     border = providers.borders[0]
@@ -174,8 +171,7 @@ def test_a_long_datagram_opens_a_flow_at_a_borders_own_radio(net: Network) -> No
             return bool(near.sendto(bytes(size), far.getsockname())) and heard(far, 3)
 
     wait_for("a shorter one to get out", lambda: gets_out(8000))
-    with the_bug():
-        holds_for("long ones do", lambda: gets_out(20_000) or gets_out(20_000), 20)
+    holds_for("long ones do", lambda: gets_out(20_000) or gets_out(20_000), 20)
 
 
 @open_bug("a block is free after five quiet minutes, but its connections are tracked for hours")
@@ -247,7 +243,6 @@ def test_ipv6_that_comes_by_a_tunnel_takes_its_turn_on_a_shared_uplink(net: Netw
         assert queued_of_a_download_from(SERVER6) >= 1
 
 
-@open_bug("may_stray looks for a host entry, which with plain routes only a router's own phones have")
 def test_with_plain_routes_ipv6_may_come_back_by_another_border(net: Network) -> None:
     server, border, lamp = district(net, routes="plain")
     other = add_border(net, server, "other", 3, ipv6=POOL6, routes="plain")
@@ -260,5 +255,4 @@ def test_with_plain_routes_ipv6_may_come_back_by_another_border(net: Network) ->
     with near, far:
         ip(server, f"route add {phone.address6()} via 2001:db8:ffff::3")
         far.send(b"news")
-        with the_bug():
-            assert heard(near, 10)
+        assert heard(near, 10)

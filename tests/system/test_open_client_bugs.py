@@ -206,7 +206,6 @@ def test_a_flow_follows_the_default_route_to_the_uplinks_new_subnet(net: Network
 
 
 @pytest.mark.skipif(not Path("/proc/sys/net/bridge").exists(), reason="needs br_netfilter")
-@open_bug("the bridge translates the flow's later packets before the guard sees them")
 def test_the_operators_dnat_works_at_the_borders_own_radio(net: Network) -> None:
     _, border, lamp = street(net)
     net.give_access(border)
@@ -226,8 +225,7 @@ def test_the_operators_dnat_works_at_the_borders_own_radio(net: Network) -> None
             phone.roam(border)
             phone.wait_to_ping(SERVER)
             near.send(b"hello")
-            with the_bug():
-                assert select.select([far], [], [], 10)[0]
+            assert select.select([far], [], [], 10)[0]
 
 
 @pytest.mark.long

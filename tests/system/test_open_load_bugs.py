@@ -130,7 +130,6 @@ def link_that_short_frames_cross_sooner(net: Network, a: Router, b: Router) -> I
 
 
 @needs_br_netfilter
-@open_bug("one border drops a fragment that has outrun its first, and the next one's bridge waits for it")
 def test_a_flow_of_fragments_gets_out_though_its_tour_passes_a_bridge(net: Network) -> None:
     street = Street(net, 2000)
     server, east, lamps = street.server, street.east, street.lamps
@@ -151,8 +150,7 @@ def test_a_flow_of_fragments_gets_out_though_its_tour_passes_a_bridge(net: Netwo
             call.wait_for_progress("its start")
             phone.roam(lamps[0])
             wait_for("new calls to leave by west", lambda: seen_as(server, phone, 0) == "198.51.100.1", 90)
-            with the_bug():
-                holds_for("new flows get out", gets_out, 20)
+            holds_for("new flows get out", gets_out, 20)
 
 
 @pytest.mark.alone

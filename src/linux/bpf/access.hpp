@@ -34,11 +34,12 @@ INLINE bool daemon_is_away() {
 INLINE bool stand_in_for_arp(__sk_buff* frame) {
   Arp arp;
   if (!load(frame, ETH_HLEN, arp) || !arp.is_request() || arp.sender == arp.target) return false;
-  const Packet packet{.source = {{0, 0, 0, arp.sender}}, .destination = {{0, 0, 0, arp.target}}};
+  const Packet packet{.source = {{0, 0, 0, arp.sender}},
+                      .destination = {{0, 0, swapped(0xffffU), arp.target}}};
   const __u32 target = index_of(packet, packet.destination);
   const bool may_ask =
       index_of(packet, packet.source) == kOutside ? target == kGateway : sent_by_holder(frame, packet);
-  return may_ask && (target == kGateway || host_entry(target) != 0) &&
+  return may_ask && (target == kGateway || is_for_phone(packet)) &&
          answer_arp(frame, arp, tables.gateway_mac);
 }
 
@@ -104,8 +105,15 @@ extern "C" SECTION("tc") int access_latch(__sk_buff* frame) {
   return kPass;
 }
 
+// Of a frame that port_in has tagged.
+constexpr __u32 kTaggedAtPort = 0x706f7274;
+
 // Runs after copy_access, so the daemon sees what the kernel must not answer.
 extern "C" SECTION("tc") int access_in(__sk_buff* frame) {
+  if (priority_of(frame) == kTaggedAtPort) {
+    frame->priority = 0;
+    helper<BPF_FUNC_skb_vlan_pop>(frame);
+  }
   if (frame->vlan_present != 0) return drop(not_ip);
   // WPA's handshake. With many drivers, hostapd reads it from a packet socket behind this filter.
   if (frame->protocol == swapped<__u16>(ETH_P_PAE)) return kPass;
@@ -141,14 +149,9 @@ extern "C" SECTION("tc") int access_in(__sk_buff* frame) {
   return suits_router(frame, packet) ? give_to_kernel(frame) : drop(management);
 }
 
-// With br_netfilter, the bridge would join these into a packet that is too long, and that only the kernel's
-// own forwarding may split again.
-INLINE bool is_phones_ipv6_fragment(__sk_buff* frame) {
-  __u8 next = 0;
-  Packet packet;
-  return frame->protocol == swapped<__u16>(ETH_P_IPV6) && frame->vlan_present == 0 &&
-         load(frame, ETH_HLEN + __builtin_offsetof(ipv6hdr, nexthdr), next) && next == IPPROTO_FRAGMENT &&
-         to_gateways_mac(frame) && packet.read(frame, ETH_HLEN) && sent_by_holder(frame, packet);
+INLINE bool is_phones_to_route(__sk_buff* frame, Packet& packet) {
+  return frame->vlan_present == 0 && to_gateways_mac(frame) && packet.read(frame, ETH_HLEN) &&
+         sent_by_holder(frame, packet) && !is_control(frame, packet);
 }
 
 // A bridge gives frames for 01:80:c2:00:00:0x to the port's own stack, where access_in would not see them.
@@ -167,8 +170,12 @@ extern "C" SECTION("tc") int port_latch(__sk_buff* frame) {
 }
 
 extern "C" SECTION("tc") int port_in(__sk_buff* frame) {
-  if (is_phones_ipv6_fragment(frame)) return helper<BPF_FUNC_redirect>(tables.access, __u64{BPF_F_INGRESS});
-  return would_miss_guard(frame) ? drop(not_for_phones) : kPass;
+  Packet packet;
+  if (!is_phones_to_route(frame, packet)) return would_miss_guard(frame) ? drop(not_for_phones) : kPass;
+  // A bridge that tracks connections by itself would join even tagged ones, into a packet that is too long.
+  if (packet.fragment != 0) return helper<BPF_FUNC_redirect>(tables.access, __u64{BPF_F_INGRESS});
+  frame->priority = kTaggedAtPort;
+  return pass_bridges_firewall(frame);
 }
 
 // The router passes on only frames that were addressed to it, and a bridge only those that were not.

@@ -58,6 +58,14 @@ INLINE bool is_of_a_vlan(__sk_buff* frame) {
   return frame->vlan_present != 0 && (frame->vlan_tci & 0xfff) != 0;
 }
 
+// With br_netfilter, a bridge would show a phone's packet to the firewall before the programs have it, but it
+// spares a frame that has a tag. The bridge still learns where its sender is.
+INLINE int pass_bridges_firewall(__sk_buff* frame) {
+  if (frame->vlan_present == 0)
+    helper<BPF_FUNC_skb_vlan_push>(frame, __u64{swapped<__u16>(ETH_P_8021Q)}, __u64{0});
+  return kPass;
+}
+
 // For a packet that came with no link-layer header. Its addresses are left empty.
 INLINE bool add_ethernet_header(__sk_buff* frame, Packet& packet) {
   if (helper<BPF_FUNC_skb_change_head>(frame, ETH_HLEN, __u64{0}) != 0) return false;

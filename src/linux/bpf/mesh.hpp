@@ -35,6 +35,7 @@ extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
   const bool ethernet = is_ethernet(frame);
   const __u32 offset = ethernet ? ETH_HLEN : offset_in_tunnel(frame);
   if (is_of_a_vlan(frame) || !packet.read(frame, offset)) return take_keepalive(frame);
+  if (frame->vlan_present != 0) helper<BPF_FUNC_skb_vlan_pop>(frame);
   see_through_fold(packet);
   if (is_border() && frame->ifindex == tables.queue.exit)
     return direction_of(packet) == UplinkQueue::up ? come_in_latched(frame) : go_out_by_hub();
@@ -60,9 +61,7 @@ extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
     }
     packet.hide_from_verifier(frame);
   }
-  if (ethernet) {
-    if (frame->vlan_present != 0) helper<BPF_FUNC_skb_vlan_pop>(frame);
-  } else if (offset != 0) {
+  if (offset != 0 && !ethernet) {
     // No helper takes the outer headers off, but the frame loses them as it comes in again.
     return helper<BPF_FUNC_redirect>(frame->ifindex, __u64{BPF_F_INGRESS});
   }
@@ -71,17 +70,17 @@ extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
   return relay<Entrance::mesh>(frame, packet);
 }
 
-// For the ports of a mesh interface that is a bridge. Phones' IPv6 fragments go past it, as in port_in.
+// For the ports of a mesh interface that is a bridge. It does for phones' packets what port_in does.
 extern "C" SECTION("tc") int mesh_port_in(__sk_buff* frame) {
   Packet packet;
-  if (frame->protocol != swapped<__u16>(ETH_P_IPV6) || is_of_a_vlan(frame) || !packet.read(frame, ETH_HLEN) ||
-      packet.first_header != IPPROTO_FRAGMENT)
-    return kPass;
+  if (is_of_a_vlan(frame) || !packet.read(frame, ETH_HLEN)) return kPass;
   see_through_fold(packet);
   if (index_of(packet, packet.source) == kOutside && index_of(packet, packet.destination) == kOutside)
     return kPass;
   const __u32 bridge = mesh_bridge_with(mac_at(frame, 0));
-  return bridge != 0 ? helper<BPF_FUNC_redirect>(bridge, __u64{BPF_F_INGRESS}) : kPass;
+  if (bridge == 0) return kPass;
+  return packet.fragment != 0 ? helper<BPF_FUNC_redirect>(bridge, __u64{BPF_F_INGRESS})
+                              : pass_bridges_firewall(frame);
 }
 
 // Beside an outlet's place, as in Offer.
@@ -97,6 +96,11 @@ VERIFIED_ONCE __u32 admit_at_outlet(__u64 now, __u32 bytes, __u32 place_and_flag
   return __builtin_bit_cast(__u32, tables.outlets[place].admit(now, offer, tables.usage));
 }
 
+// A phone's fragments are all one flow, or a short last one would pass its first as a sparse flow.
+INLINE __u32 ports_in_queue(__sk_buff* frame, const Packet& packet) {
+  return packet.ports(frame) * is_below(packet.fragment, 1);
+}
+
 // Names the shaper's class for the packet.
 INLINE Fate classify(__sk_buff* frame, const Packet& packet, bool ethernet, __u32 phone) {
   const __u8* place = place_of(frame, ethernet, 0);
@@ -105,7 +109,7 @@ INLINE Fate classify(__sk_buff* frame, const Packet& packet, bool ethernet, __u3
   watch_sent(*place, now);
   const auto fate =
       __builtin_bit_cast(Fate, admit_at_outlet(now, frame->len, *place + packet.ecn_capable() * kMarkable,
-                                               phone, packet.ports(frame)));
+                                               phone, ports_in_queue(frame, packet)));
   frame->priority = class_of(*place, fate);
   return fate;
 }
@@ -114,7 +118,7 @@ INLINE int enter_uplink_queue(__sk_buff* frame, const Packet& packet) {
   const UplinkQueue::Direction direction = direction_of(packet);
   const __u32 phone = index_of(packet, direction == UplinkQueue::up ? packet.source : packet.destination);
   if (phone == kOutside) return TC_ACT_SHOT;  // the kernel's own, for this link
-  const __u32 ports = reversed(packet.ports(frame));
+  const __u32 ports = reversed(ports_in_queue(frame, packet));
   const Window* window =
       packet.protocol == IPPROTO_TCP ? window_of({phone, packet.source.words[3], ports}) : nullptr;
   const bool slowed = window != nullptr && window->can_fall();

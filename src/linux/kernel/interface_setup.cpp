@@ -111,7 +111,7 @@ InterfaceSetup::Outcome InterfaceSetup::look(const Wishes& wishes) {
   const std::set<int> lans = links_to(wishes.networks);
   for (const Link& link : state().links) {
     if (link.enabled) attempt(link.name, [&] { undo_.turn_off(link, kHarmfulFeatures); });
-    if (mesh_indices.contains(link.bridge)) attempt(link.name, [&] { let_fragments_in(link); });
+    if (mesh_indices.contains(link.bridge)) attempt(link.name, [&] { let_phones_past_bridge(link); });
     if (mesh_indices.contains(link.index) || mesh_indices.contains(link.bridge))
       attempt(link.name, [&] { undo_.stop_searching(link); });
     if (lans.contains(link.index)) attempt(link.name, [&] { let_answers_in(link); });
@@ -473,10 +473,10 @@ void InterfaceSetup::let_answers_in(const Link& link) {
 }
 
 // A port has room for one of our programs, and a guard comes first.
-void InterfaceSetup::let_fragments_in(const Link& port) {
+void InterfaceSetup::let_phones_past_bridge(const Link& port) {
   const bool guarded = port.name == roles_.access || std::ranges::count(roles_.mesh, port.name) != 0 ||
                        find_link(state().beneath_access.ports, port.name) != nullptr;
-  if (guarded || !kernel_.pool.ipv6) return;
+  if (guarded) return;
   undo_.note_programs(port);
   Filters::attach(netlink_, port.index, Side::ingress, kernel_.programs.mesh_port_in);
 }

@@ -81,7 +81,7 @@ class InterfaceSetup {
   void ensure_gateway(const Link& link, const Prefix& address, uint8_t subnet_length);
   void set_up_uplink(bool in_charge);
   std::set<int> links_to(const Networks& networks);
-  void let_fragments_in(const Link& port);
+  void let_phones_past_bridge(const Link& port);
   void let_answers_in(const Link& link);
   void take_packets_in(const Link& hub);
   std::optional<MeshLink> set_up_mesh(const Link& link, const std::optional<MeshLink>& before);
