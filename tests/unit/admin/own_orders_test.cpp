@@ -260,10 +260,11 @@ TEST_F(UnderAMembersId, NoRevocationRevivesWhatTheMemberEndedBeforeItLostItsDisk
 
 TEST_F(UnderAMembersId, ABackupBringsBackNoWordThatTheMemberHasSinceReplaced) {
   admit(portal->set, visitor(1), 100h);
-  meet();
+  desk->hear(*portal);
   forge(1, 200h);
-  meet();
-  const Buffer backup = disk;
+  portal->hear(*desk);
+  ASSERT_EQ(portal->set.count(RecordSet::put_aside), 1U);
+  const Buffer backup = file->whole();
   send_key();
   admit(portal->set, visitor(1), 0s);
   meet();
@@ -378,6 +379,30 @@ TEST_F(UnderAMembersIdExpectedToFail, TheMembersOwnOutlastADiskThatIsLostBeforeT
   ASSERT_EQ(minutes_left(portal->set, 1), 120);
   send_key();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(minutes_left(desk->set, 1), 120), "minutes_left");
+}
+
+// It cannot tell its own later ending from a thief's.
+TEST_F(UnderAMembersIdExpectedToFail, AnOldDiskRevivesNothingThatTheMemberEnded) {
+  admit(portal->set, visitor(1), 2h);
+  meet();
+  const Buffer old = disk;
+  admit(portal->set, visitor(1), 0s);
+  meet();
+  restart_portal(old);
+  meet();
+  ASSERT_EQ(minutes_left(portal->set, 1), 0);
+  send_key();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(minutes_left(desk->set, 1), 0), "minutes_left");
+}
+
+// To void it would also bring back what an honest member had ended.
+TEST_F(UnderAMembersIdExpectedToFail, WhatAThiefEndedIsUndoneWhileTheMemberStaysAway) {
+  desk->set.routers_in_reach = [] { return std::set{kDesk}; };
+  admit(desk->set, visitor(1), 2h);
+  forge(1, 0s);
+  revoke(desk->set, desk->context.settings.keys.at(0));
+  desk->run(1h);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(minutes_left(desk->set, 1), 60), "minutes_left");
 }
 
 TEST(OwnOrders, NoPhoneLosesItsAdmissionWhileManyAreGivenAgain) {
