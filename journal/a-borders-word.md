@@ -21,7 +21,7 @@ A dead twin still fits loosely once in 32. It then wins only if the true exit is
 | The loser notices that a tour passed and did not return | A lost tour would look the same. |
 | A binding that was never answered bids nothing | A flow with no answers would move at each roam, and never go back. |
 | A binding has an age once it has carried datagrams for 3 s | A flow that had sent one unanswered datagram did not go back, which `connections-outlive-a-cut` showed. |
-| The loser is told, and keeps an entry with no age | Chosen, with the rebirth. The stop that outbids it sends the tour back by it, once. |
+| The loser is told, and keeps an entry with no age | Chosen, with the rebirth. The stop that outbids it sends the tour back by it, once, if it has a daemon and a route. |
 
 An unanswered binding has no age if all its datagrams left in its provider's last outage, and any other counts from its first answer. Only the phone's datagrams keep it in use.
 
@@ -33,7 +33,7 @@ and one that is starting has its last run's silence.
 
 A border with no daemon keeps its rank while no other works. At first any such border could be chosen before it had answered a probe. By reading, a split would then have tried each lost border in turn, so only the last choice is trusted so.
 
-A tour's plan is now a pure function, and the tests try every part that six borders can have. That found nothing new, but the two layouts for a border with no daemon became one, which is a stop shorter.
+A tour's plan is now a pure function, and the tests try every part that six borders can have. A shorter layout for a border with no daemon was a mistake: it ended at a stop that might have no route to that border, which the explorer found.
 
 ## The wait
 
@@ -47,5 +47,9 @@ The 10 s after a blackout are gone. Such a connection now hangs for 34 s from it
 
 A trail through a silent neighbour ended after 10 s, while its border counted as live for 30. It now lasts while that kernel is heard, for up to 35 s. A fixed 35 s would have sent packets toward
 a dead router for that long. The lab now excuses a move only where the kernel could not stand in.
+
+Longer trails also lengthened every outage in which probes passed and tours did not, from 10 s to 30. The explorer found two such in 1,000 seeds. A tour went straight from one border with no daemon to
+another, and now passes the best border between them. And a border beyond a paused router answered probes though it knew that its provider was dead.
+A tour with no room for those calls still takes an untried way.
 
 A call still moves for a moment if its phone returns to a paused router, whose list is old. Touring every border from there would lose all new flows if one of them had died.

@@ -8,4 +8,4 @@
 
 **Left.** The [promises](../../docs/promises.md) still excuse a move where a kernel cannot stand in for its daemon.
 
-**Tests.** `call-stays-through-long-pauses`, `found-call-begins-while-both-borders-restart`, `test_no_tour_is_lost_when_a_paused_borders_routes_end`
+**Tests.** `call-stays-through-long-pauses`, `tour-passes-two-borders-with-no-daemon`, `tour-ends-where-a-paused-exit-is-known`, `dead-provider-beyond-a-paused-router`, `found-call-begins-while-both-borders-restart`, `test_no_tour_is_lost_when_a_paused_borders_routes_end`

@@ -17,6 +17,8 @@ constexpr uint32_t kMostSyns = 5;
 constexpr Duration kTimeToGoBack = 5s;
 // For which a border that has no daemon is trusted, less the time to be sure.
 constexpr Duration kLongestWithoutDaemon = 29s;
+// Likewise, for a way through a stopped daemon that nothing has taken.
+constexpr Duration kLifeOfUnusedTrail = 9s;
 constexpr Duration kLifeOfQuietFlow = 3min;
 
 // Judges one connection, from its events in order.
@@ -123,8 +125,11 @@ class Life {
   // Their kernels forward, but follow no other change.
   bool kernels_carry(Duration t, Duration until) const {
     Duration worked = t - kLook;
-    while (worked > until - kLongestWithoutDaemon && !works(worked)) worked -= kLook;
-    if (!works(worked)) return false;
+    const auto all_ran = [&] {
+      return works(worked) && timeline_.together(exit(), place(until), worked, worked);
+    };
+    while (worked > until - kLongestWithoutDaemon && !all_ran()) worked -= kLook;
+    if (!all_ran()) return false;
     const Duration from = worked - timeline_.merge_limit(worked);
     const auto is_harmless = [&](const Step& step) {
       if (step.t <= from || step.t > until || step.verb == Verb::pause || step.verb == Verb::resume)
@@ -135,7 +140,8 @@ class Life {
           return timeline_.spell_at(router, from) != nullptr && step.disk == Disk::kept;
         });
       }
-      if (step.phone == opening_->phone && step.to != kNone) return timeline_.settled(step.to, from, step.t);
+      if (step.phone == opening_->phone && step.to != kNone)
+        return timeline_.settled(step.to, from, step.t) && step.t < worked + kLifeOfUnusedTrail;
       return step.phone != kNone;
     };
     return timeline_.together(exit(), place(until), from, from) &&
@@ -143,9 +149,19 @@ class Life {
            std::ranges::all_of(inquiry_.scenario.steps, is_harmless);
   }
 
+  // The flow has left by that border for longer than it was owed its first, so it may go back there too.
+  bool has_settled_at(const ConnectionEvent& stray) {
+    const bool goes_on =
+        visit_ != nullptr && visit_->router == stray.router && visit_->t >= stray.t - stray.silence;
+    if (!goes_on) visit_ = &stray;
+    if (stray.t - visit_->t > kExitPatience + kTimeToGoBack && is_forfeit(stray)) second_home_ = stray.router;
+    return stray.router == second_home_;
+  }
+
   // A datagram flow may move while its exit is out of reach, and must then go back.
   void on_stray(const ConnectionEvent& event) {
     waiting_since_ = event.t;
+    if (has_settled_at(event)) return inquiry_.saw("datagrams_strayed");
     Duration worked = event.t;
     const Duration heard = event.t - event.silence - timeline_.reach_limit(event.t - event.silence);
     // A router that was apart from the exit may not have heard of the merge when the phone comes.
@@ -282,6 +298,8 @@ class Life {
   const Timeline& timeline_;
   const ConnectionEvent* opening_ = nullptr;  // null unless it is open
   const ConnectionEvent* wait_ = nullptr;     // the latest
+  const ConnectionEvent* visit_ = nullptr;    // the first stray of the latest run by one border
+  RouterIndex second_home_ = kNone;
   Duration waiting_since_{};
   uint32_t tries_ = 0;  // in a row, each with a way out
   Duration tries_due_{};

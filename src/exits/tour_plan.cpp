@@ -15,32 +15,42 @@ void add(Order& order, const Order& more) {
   for (const ExitId exit : more) add(order, exit);
 }
 
-// Each of them once.
+// Each of them once, with the unattended last.
 Order listed_borders(const Prospect& prospect) {
   Order order;
   add(order, prospect.home);
-  if (!prospect.unattended.empty() && std::ranges::count(prospect.attended, prospect.relay) != 0)
-    add(order, prospect.relay);
-  add(order, prospect.unattended);
   add(order, prospect.opens);
   add(order, prospect.attended);
+  add(order, prospect.unattended);
   return order;
 }
 
-// As far as there is room, the relay comes before the unattended stops, and then after them.
+// The way from the last stop to the exit counts too, so the tour ends at the relay if there is room.
 void pass_relay(const Prospect& prospect, Order& order) {
+  if (!prospect.relay || prospect.unattended.empty()) return;
+  const ExitId relay = *prospect.relay;
   const auto is_unattended = [&](ExitId exit) { return std::ranges::count(prospect.unattended, exit) != 0; };
+  const auto first_unattended = [&] { return std::find_if(order.begin() + 1, order.end(), is_unattended); };
   const auto call_at = [&](Order::iterator place) {
-    if (order.size() < Stops::kMost) order.insert(place, *prospect.relay);
+    if (order.size() < Stops::kMost && place[-1] != relay && (place == order.end() || *place != relay))
+      order.insert(place, relay);
   };
-  const auto first = std::ranges::find_if(order, is_unattended);
-  if (!prospect.relay || first == order.end()) return;
-  if (first != order.begin() && first[-1] != prospect.relay) call_at(first);
-  const auto after = std::find_if(order.rbegin(), order.rend(), is_unattended).base();
-  // With no other stop, the way on can lead only to the relay.
-  const auto is_other = [&](ExitId exit) { return exit != prospect.relay && !is_unattended(exit); };
-  if (std::ranges::any_of(order, is_other) && (after == order.end() || *after != prospect.relay))
-    call_at(after);
+  if (const auto own = std::find(order.begin() + 1, order.end(), relay); own != order.end())
+    std::rotate(own, own + 1, first_unattended());
+  Order put_off;
+  // With room for only one more call, they follow its own stop, and only their own flows take an untried way.
+  if (order.front() == relay && order.size() + 1 == Stops::kMost) {
+    put_off.assign(order.begin() + 1, first_unattended());
+    order.erase(order.begin() + 1, first_unattended());
+  }
+  const bool goes_on = !put_off.empty() || order.size() > (order.front() == relay ? 2 : 1);
+  const size_t end = order.size();
+  order.insert(order.end(), put_off.begin(), put_off.end());
+  if (goes_on && (is_unattended(order[end - 1]) || is_unattended(order.front())))
+    call_at(order.begin() + end);
+  for (size_t stop = 1; stop < order.size(); ++stop) {
+    if (is_unattended(order[stop - 1]) || is_unattended(order[stop])) call_at(order.begin() + stop);
+  }
 }
 
 // Each stop from the lowest on names the next, but none names one that is unattended.

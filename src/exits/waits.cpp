@@ -38,7 +38,8 @@ bool is_after(uint32_t number, uint32_t other) { return static_cast<int32_t>(num
 // Whether the old router's wait goes on here, since the flow has made no progress.
 bool continues(const Hint& here, const Hint& old) {
   if (!old.waited) return false;
-  if (!here.ends || !old.ends) return here.waited && old.idle - *here.waited < kShortestVisit;
+  if (!here.ends || !old.ends)
+    return (here.waited || !here.confirmed) && old.idle - here.waited.value_or(0s) < kShortestVisit;
   return here.ends->acknowledged == old.ends->acknowledged && !is_after(here.ends->sent, old.ends->sent + 1);
 }
 
@@ -169,7 +170,10 @@ void Waits::on_message(RouterId from, const Hints& handed) {
     taken.flows.push_back({old.owner, old.flow});
     if (!context_.settings.pool.leasable(old.owner) || old.flow.tcp() != old.ends.has_value()) continue;
     std::optional<Hint> here = tables_.hint(old.owner, old.flow);
-    if (here && continues(*here, old)) here->waited = std::max(here->waited, old.waited);
+    if (here && continues(*here, old)) {
+      here->waited = std::max(here->waited, old.waited);
+      if (!here->ends && !here->refused) here->refused = old.refused;
+    }
     if (here && old.ends && old.confirmed && old.exit && !here->confirmed &&
         here->exit.value_or(*old.exit) == old.exit) {
       std::tie(here->exit, here->confirmed) = std::pair(old.exit, true);

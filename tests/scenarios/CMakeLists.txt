@@ -97,6 +97,7 @@ if(NOT TIDEMESH_SANITIZE)
   holds_on_other_seeds(border-with-a-dead-provider-restarts 40)
   holds_on_other_seeds(found-call-begins-while-both-borders-restart 20)
   holds_on_other_seeds(one-way-call-goes-back-to-a-border-that-never-carried-it 20)
+  holds_on_other_seeds(stranded-call-meets-a-stale-route-at-a-merge 60)
   # Each run takes 2 s.
   holds_on_other_seeds(wrong-hint-at-a-restart-beside-a-paused-border.plain 30)
 endif()

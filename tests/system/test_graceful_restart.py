@@ -220,10 +220,12 @@ def test_without_the_file_or_the_tables_it_starts_afresh(net: Network, district:
         sender.wait_to_ping(address)
 
 
+@pytest.mark.long
 def test_a_router_that_does_not_return_is_given_up(district: District) -> None:
     edge, middle, _ = district.routers
     middle.kill()
-    wait_for("the default route to go", lambda: "via" not in edge.run("ip route show default table all"))
+    # Its kernel still answers, which counts for 35 s.
+    wait_for("the default route to go", lambda: "via" not in edge.run("ip route show default table all"), 55)
     assert not district.phones[0].pings(district.phones[2].address)
     assert not district.phones[0].pings(INTERNET[0])
 

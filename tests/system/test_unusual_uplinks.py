@@ -78,6 +78,7 @@ def test_a_carriers_error_reaches_a_phone_from_any_address(net: Network, narrow_
         assert select.select([server], [], [], 10)[0]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("rules", ["", DROP_INVALID], ids=["alone", "beside-openwrts"])
 def test_a_forgotten_connection_is_reset_when_its_phone_closes_it(net: Network, rules: str) -> None:
     server = add_internet(net)
@@ -95,6 +96,6 @@ def test_a_forgotten_connection_is_reset_when_its_phone_closes_it(net: Network, 
         net.settle(*routers)
         phone.wait_to_ping(SERVER)
         near.shutdown(socket.SHUT_WR)
-        assert select.select([near], [], [], 20)[0]
+        assert select.select([near], [], [], 40)[0]  # No router knows its exit, so it has its whole wait.
         with pytest.raises(ConnectionResetError):
             near.recv(1)

@@ -29,6 +29,8 @@ INLINE bool is_hosted(__u32 owner) {
   return owner == tables.outbound || (host_entry(owner - tables.pool) & kLocal) != 0;
 }
 
+INLINE __u32& last_association(__u64 mac) { return tables.steering.associated[scattered(mac) >> 56]; }
+
 INLINE __u32 own_exit() { return kExit | tables.outbound % kExit; }
 
 // The sender_tag() of the phone that an IPv4 address is delivered to, or 0.

@@ -3,6 +3,7 @@
 #include <linux/if_packet.h>
 
 #include "linux/bpf/budgets.hpp"
+#include "linux/bpf/connections.hpp"
 #include "linux/bpf/guards.hpp"
 
 // The filters of the daemon's sockets, which pick the frames that it sees.
@@ -29,8 +30,10 @@ extern "C" SECTION("socket") int copy_access(__sk_buff* frame) {
   const __u64 sender = mac_at(frame, ETH_ALEN);
   if (is_banned(sender)) return 0;
   Packet packet;
-  // The second is that of a layer 2 update.
-  if (frame->protocol != swapped<__u16>(ETH_P_ARP) && frame->protocol != swapped<__u16>(ETH_P_802_2)) {
+  // That of a layer 2 update.
+  if (frame->protocol == swapped<__u16>(ETH_P_802_2)) {
+    last_association(sender) = current_beat();
+  } else if (frame->protocol != swapped<__u16>(ETH_P_ARP)) {
     if (!packet.read(frame, ETH_HLEN)) return 0;
     if (!is_control(frame, packet)) {
       return !sent_by_holder(frame, packet) && afford_own(Budget::traffic, sender, 25, 4) ? 64 : 0;

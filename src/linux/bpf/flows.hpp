@@ -297,6 +297,7 @@ struct Steering {
   __u32 swept;            // this border has an entry for every flow that its kernel tracks
   __u32 last_is_foreign;  // the last daemon's programs would let a tour out as a plain packet
   __u32 refusals;         // of hosted phones' packets; it wraps
+  __u32 associated[256];  // the beat of the last layer 2 update, by a hash of the phone's MAC address
   Notes alive;            // the exits that have answered a probe
   Notes new_clients;
   Notes departed;  // phones whose hints may have yet to follow them

@@ -31,6 +31,12 @@ constexpr __u32 kAnswerTime = kBeatsPerSecond / 4;
 
 INLINE bool is_after(__u32 number, __u32 other) { return static_cast<__s32>(number - other) > 0; }
 
+// Only a radio that announces each association shows that a phone has not been away.
+VERIFIED_ONCE bool has_stayed_since(__u32 owner, __u32 beat) {
+  const __u32 associated = last_association(mac_of_holder(owner - tables.pool));
+  return associated != 0 && is_after(beat, associated);
+}
+
 // Numbers that have moved on show that the connection has worked, if only at another router. A keep-alive
 // is numbered one too low.
 INLINE void note_segment(__sk_buff* frame, const Packet& packet, Role role, Hint& hint) {
@@ -104,14 +110,18 @@ INLINE __u32 course_of_segment(const Packet& packet, Role role, const Stops& sto
   return listed ? tour_from(stops, hint.exit) | last_chance : tour_from(stops, stops.borders[0]);
 }
 
-INLINE __u32 course_of_datagram(const Packet& packet, const Stops& stops, Hint& hint, __u32 now) {
+INLINE __u32 course_of_datagram(const Packet& packet, __u32 owner, const Stops& stops, Hint& hint,
+                                __u32 now) {
   // After such a pause its border may have forgotten it.
   constexpr __u32 kLifeOfHint = 25 * kBeatsPerSecond;
   const bool stranded = stops.borders[0] == 0 && !has_default_route(packet);
-  if (!stranded || now - hint.used > kShortestVisit) hint.end_wait();
+  // A way out that is only tried for a moment ends no wait, unless it gives a receipt.
+  if (now - hint.refused > kShortestVisit &&
+      !(stranded && hint.used == hint.refused && has_stayed_since(owner, hint.used)))
+    hint.end_wait();
   if (stranded) refuse_here(hint, now);
   // A kernel with no border in sight may still have the way to one, as after a restart.
-  if (stops.borders[0] == 0) return hint.ended ? kEnded : hint.confirmed * hint.exit;
+  if (stops.borders[0] == 0) return stranded && hint.ended ? kEnded : hint.confirmed * hint.exit;
   // Even if it had begun to tour again, as it does when its exit comes and goes.
   if (hint.exit != 0 && stops.awaits(hint.exit)) return hint.exit;
   if (hint.confirmed && hint.revision == stops.revision && now - hint.used < kLifeOfHint &&
@@ -142,7 +152,7 @@ INLINE __u32 course_of(__sk_buff* frame, const Packet& packet, __u32 owner, cons
     note_segment(frame, packet, flow.role, *hint);
   }
   const __u32 course = tcp ? course_of_segment(packet, flow.role, stops, *hint, now)
-                           : course_of_datagram(packet, stops, *hint, now);
+                           : course_of_datagram(packet, owner, stops, *hint, now);
   hint->used = now;
   return course;
 }

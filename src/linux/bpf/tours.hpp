@@ -70,6 +70,14 @@ VERIFIED_ONCE __u64 claim_flow(__u64 origin, __u64 fingerprint, __u32 acknowledg
                                        : claim_datagram(origin, fingerprint, claim));
 }
 
+// Whether the tour goes back by the border that has just lost, which would otherwise win once the flow had
+// visited it in an outage. No probe has tried that way, so only a daemon's route will do.
+VERIFIED_ONCE __u32 must_tell(__u64 fingerprint, __u64 so_far, __u32 winner) {
+  const auto loser = __builtin_bit_cast(Claim, so_far);
+  return (fingerprint & kFlowIsTcp) == 0 && winner != loser.exit && Bid{loser.bid}.has_standing() &&
+         border_is_attended() && hop_to_router(loser.exit % kExit).interface != 0;
+}
+
 VERIFIED_ONCE bool heed_outbidding(__u32 owner, __u64 fingerprint, __u32 outbid) {
   Binding* binding = outbid != 0 ? any_binding(owner, fingerprint) : nullptr;
   if (binding != nullptr) binding->outbid = 1;
@@ -117,9 +125,7 @@ INLINE __u32 visit(__sk_buff* frame, const Packet& packet, __u32 owner, FlowOfPa
   const auto claim = __builtin_bit_cast(
       Claim, claim_flow(origin, flow.fingerprint, acknowledged, __builtin_bit_cast(__u64, before)));
   if (claim.exit == Claim::kCannotTell) return kNowhere;
-  // The loser is told, or it would outbid this border once the flow had visited it in an outage.
-  const __u32 tells = hidden(frame, is_below(0, (claim.exit ^ before.exit)) & Bid{before.bid}.has_standing() &
-                                        (packet.protocol != IPPROTO_TCP));
+  const __u32 tells = must_tell(flow.fingerprint, __builtin_bit_cast(__u64, before), claim.exit) != 0;
   const __u32 next = tells != 0 ? before.exit : take_next_stop(packet, tour);
   const Wrapping wrapping{hidden(frame, (packet.wrapping.word ^ outbid) | tells * Wrapping::kOutbid)};
   if (touring && next != 0 && claim.bid < (next < Stops::kIfUnknown ? Claim::kCertain : 1)) {
@@ -138,7 +144,10 @@ INLINE __u32 visit(__sk_buff* frame, const Packet& packet, __u32 owner, FlowOfPa
 // A probe for the claimant goes as a tour would, since the ways to and from a kernel with no daemon may be
 // broken. Gives what visit() does.
 INLINE __u32 visit_by_probe(const Packet& packet, Tour& tour) {
-  if (swapped(tour.claimant) == own_exit() && tables.way_out != WayOut::open) return kNowhere;
+  // Its daemon may know of a dead provider, and be unable to say so past a neighbour that has stopped.
+  const Outage* outages = tables.steering.outages;
+  const bool gets_out = tables.way_out == WayOut::open && (outages[0].until | outages[1].until) != 0;
+  if (swapped(tour.claimant) == own_exit() && !gets_out) return kNowhere;
   const __u32 next = swapped(tour.rest[0]);
   tour = {{tour.rest[1], tour.rest[2]}, tour.claimant};
   return next != 0 ? packet.wrapping.toward(next, Purpose::probe).word : 0;

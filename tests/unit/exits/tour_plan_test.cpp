@@ -107,10 +107,14 @@ TEST(TourPlans, ReachAndLeaveABorderWithNoDaemonByTheWayThatWasProbedIfThereIsRo
   for_each_prospect([](const Prospect& prospect, const Stops& stops) {
     const std::vector<ExitId> tour = listed(stops);
     if (!prospect.relay || stops.onward || tour.size() == Stops::kMost) return;
+    // From the last stop, the packet goes to whichever has its flow.
+    if (!prospect.unattended.empty() && tour.size() > 2) {
+      EXPECT_EQ(tour.back(), prospect.relay);
+    }
     for (size_t stop = 1; stop < tour.size(); ++stop) {
       const bool from = has(prospect.unattended, tour[stop - 1]);
       const bool to = has(prospect.unattended, tour[stop]);
-      if (from != to) {
+      if (from || to) {
         EXPECT_EQ(tour[from ? stop : stop - 1], prospect.relay);
       }
     }
@@ -128,7 +132,10 @@ TEST(TourPlans, WaitForABorderThatIsStartingOnlyOnceAllOthersHaveBeenAsked) {
 
 TEST(TourPlans, CallAtTheBestBorderOnBothSidesOfOneWithNoDaemon) {
   EXPECT_THAT(plan_tour({.home = 1, .opens = 1, .attended = {1, 2}, .unattended = {3}, .relay = 1}).borders,
-              ElementsAre(1, 3, 1, 2));
+              ElementsAre(1, 2, 1, 3, 1));
+  EXPECT_THAT(
+      plan_tour({.home = 1, .opens = 1, .attended = {1, 2, 4}, .unattended = {3}, .relay = 1}).borders,
+      ElementsAre(1, 3, 1, 2, 4));
   EXPECT_THAT(plan_tour({.home = 2, .opens = 1, .attended = {1, 2}, .unattended = {3}, .relay = 1}).borders,
               ElementsAre(2, 1, 3, 1));
   EXPECT_THAT(plan_tour({.home = 1, .opens = 1, .attended = {1}, .unattended = {3}, .relay = 1}).borders,
