@@ -22,6 +22,9 @@ Routes have no loops, so no router waits for itself. Each hop vouches for *all* 
 - *Only the next hop's word counts.* Any other neighbour may still have the word that it took from this router.
 - *A word that falls at the next hop is void here too.* A router with no link writes no batch, so one whose two links heal together may never retract its routes.
 
+**Timers that stay.** Promotions, former owners, canvasses and the crossing of conflicts first now go by state. The flood still takes a link for a merge's during its first 10 s, and `Absences` and `LocalRoams` keep their 20 s and 10 s.
+Those choose only the form in which records travel. The waits of `src/roaming`, `src/exits` and the history for a merge were not moved over.
+
 **Guessed wrongly.** At first a start was held for 4 s after any awaited router was lost, in case that was a fade. In a large district that would have held most starts. It now counts only if the neighbour lacked that router's leases too.
 
 ## What it costs

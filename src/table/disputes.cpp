@@ -1,11 +1,12 @@
 #include "table/disputes.hpp"
 
+#include "table/slices.hpp"
+
 namespace tidemesh::table {
 namespace {
 
 // About half a second of catch-up. A smaller backlog holds no conflict up.
 constexpr size_t kLargeBacklogPerKbps = 2;
-constexpr Duration kLongestMerge = 30s;
 // In one turn, so that a slow router still answers its neighbours.
 constexpr size_t kRecordsAtOnce = 1000;
 
@@ -74,7 +75,7 @@ void Disputes::on_session_closed(NeighbourId neighbour) {
 Disputes::Merge& Disputes::merge_with(NeighbourId neighbour) {
   if (!merges_.contains(neighbour)) {
     const Addresses none(context_.settings.pool.size());
-    merges_.emplace(neighbour, Merge{context_.now + kLongestMerge, none, none, none});
+    merges_.emplace(neighbour, Merge{context_.now + kReviewInterval, none, none, none});
     context_.count("large_merges");
   }
   return merges_.at(neighbour);
@@ -224,7 +225,11 @@ Time Disputes::poll() {
   // What is published needs another turn to leave.
   Time due = std::max(review_at_, context_.now);
   if (review_at_ <= context_.now) review_early_claims();
-  std::erase_if(merges_, [&](const auto& each) { return each.second.over <= context_.now; });
+  for (auto& [neighbour, merge] : merges_) {
+    if (merge.review_at <= context_.now && flood_.claims_apart(neighbour) > kSliceRecords)
+      merge.review_at = context_.now + kReviewInterval;
+  }
+  std::erase_if(merges_, [&](const auto& each) { return each.second.review_at <= context_.now; });
   for (auto& [neighbour, merge] : merges_) {
     if (!merge.unread || !synced_[neighbour]) continue;
     read_some_logs(neighbour, merge);

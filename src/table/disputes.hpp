@@ -35,7 +35,7 @@ class Disputes {
   using Addresses = boost::dynamic_bitset<>;  // by their places in the pool
 
   struct Merge {
-    Time over;
+    Time review_at;      // it is over if the logs are then nearly level
     Addresses unshared;  // this side has claims on them that the other lacks, and has not been sent
     Addresses to_name;
     Addresses named;  // by the other side

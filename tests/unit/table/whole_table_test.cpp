@@ -137,6 +137,19 @@ TEST_P(WholeTable, NoRouterHasArrivedBeforeItsLeases) {
   EXPECT_EQ(arrivals.merged(), kRouters);
 }
 
+TEST_P(WholeTable, ARouterWhoseLeasesNeverComeIsAwaitedForThreeMinutes) {
+  net.cut(0, 1);
+  net[0].serves_pulls = false;
+  grant_at(0, 0, 1);
+  net.run(70s);
+  net.mend(0, 1);
+  net.run(175s);
+  EXPECT_TRUE(net.peek(5).flood.arrivals().awaited());
+  net.run(10s);
+  EXPECT_FALSE(net.peek(5).flood.arrivals().awaited());
+  EXPECT_EQ(net.peek(5).flood.arrivals().merged(), kRouters - 1);
+}
+
 // Router 3 has had no link on which to say that it lost the others.
 TEST_P(WholeTable, NorDoesAWordOutliveASplitThatBothEndsOfARouterHealFrom) {
   net.cut(2, 3);
