@@ -8,4 +8,4 @@
 
 **Fix.** A phone's fragments are one flow in a router's queues, so none passes another. Fragments of both families go past a bridge, as only IPv6's did, so none waits there for the rest.
 
-**Test.** `test_a_flow_of_fragments_gets_out_though_its_tour_passes_a_bridge`.
+**Tests.** `Kernels.AShortFragmentWaitsBehindItsFirst` and `test_a_flow_of_fragments_gets_out_though_its_tour_passes_a_bridge`.

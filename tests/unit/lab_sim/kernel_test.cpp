@@ -173,6 +173,24 @@ TEST_F(Kernels, NoPhoneIsGivenAWrongChecksum) {
   }
 }
 
+TEST_F(Kernels, AShortFragmentWaitsBehindItsFirst) {
+  at(1).route_prefix(Prefix::of(Ipv4{}, 0), via(0));
+  at(1).pace(via(0), 4000);
+  const auto leaves_at_once = [&](size_t bytes, uint8_t flags, uint8_t offset) {
+    const Buffer payload(bytes);
+    Buffer frame =
+        udp_frame({.to = radio_mac(1), .source = kAddress, .destination = kInternetIpv4}, {1, 2, payload});
+    frame[kEthernetHeader + 6] = flags;
+    frame[kEthernetHeader + 7] = offset;
+    set_ttl(frame, false, 64);
+    return !rigs[1].pass(Port::radio, frame).empty();
+  };
+  constexpr uint8_t kMoreFragments = 0x20;
+  ASSERT_TRUE(leaves_at_once(1400, 0, 0));
+  ASSERT_FALSE(leaves_at_once(1400, kMoreFragments, 0));
+  EXPECT_FALSE(leaves_at_once(100, 0, 176));
+}
+
 TEST_F(Kernels, ALoopIsTimedFromTheChangeThatMakesItToTheOneThatEndsIt) {
   for (Rig& rig : rigs) {
     rig.kernel.newest().anchor_host(kAddress, {1, 9});
