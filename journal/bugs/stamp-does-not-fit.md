@@ -23,4 +23,4 @@ The clamp leaves the full room in both families, so TCP through a border is neve
 
 **What is left.** An IPv4 datagram with DF that is within 8 bytes of a link's MTU draws an error, and is lost if its sender ignores that.
 
-**Tests.** `Stamps` now has packets of 1,500 bytes in every combination, and of every length in one. `long-packets-pass-an-heir` and `long-packets-follow-local-roams` use the lab's `long_probes`. On real daemons there are `test_tcp_needs_no_error_on_the_narrowest_link` and `test_an_answer_finds_the_border_that_knows_it`.
+**Tests.** `Stamps` now has packets of 1,500 bytes in every combination, and of every length in one. That shows the loop, which no scenario did. `long-packets-follow-local-roams` uses the lab's `long_probes`. On real daemons there are `test_tcp_needs_no_error_on_the_narrowest_link` and `test_an_answer_finds_the_border_that_knows_it`.
