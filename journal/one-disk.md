@@ -37,11 +37,18 @@ Random scenarios put 2 to 12 routers on a /28, failed all disks but one, lost th
 | A failed disk's clock stands still. | A full one took the start of each write, which has the clock and not the renewal. | Every spent lease in a damaged file rests. |
 | Only a router with an empty disk, or after a whole blackout, need abstain. | An old disk, beside a side that had kept running: 7 of 1,500 | Every router that starts does. |
 
+A tester (a model) then found three more on real daemons.
+
+| Guess | What broke it | Now |
+|---|---|---|
+| A recalled lease can wait until one disk has its renewal. | After a blackout, with syncs of 1.9 s, 40 of 80 phones gave up after 5 s. 0.6.0 had answered all. | It waits 3.5 s, and is then told a tentative lease's length at most. If it proves to be over, no router has that lease, though its address rests. |
+| The rest need only be in memory. | A second restart after 12 s: 21 of 40 addresses were granted twice. | The lease file keeps such a record while it rests. |
+| One letter, when its sender is ready, is in time. | Stewards served waiting phones at that very moment: 5 runs of 11. | It goes when the disk is read, and four times more. Nothing acknowledges it. |
+
 ## What it costs
 
 With `lease_s` under 180, an address that has run out rests for its 3 minutes for half a lease after any router's start, where that was 15 s.
 A router that was off for longer than its leases keeps their addresses from other phones for 2 minutes. Either shows only in a full pool.
-A phone that reconnects with a recalled lease, while no disk can save anything for 5 s, starts again from DISCOVER.
 
 The account of what is on two disks (`leasing/unwitnessed`) stays. Without it, each reconnection that waits 2.5 s on a full link would be cut to 2 minutes, and would add renewals to the overload.
 

@@ -10,4 +10,4 @@ and a stand-in that counted as two disks if it restarted, since routers were com
 **The checks.** `address_kept` now demands a renewal if the router's disk or a neighbour's works. `lease_saved` no longer excuses a second grant after a short ACK to a reconnection, and a disk that failed before the last whole ACK excuses no short one.
 
 **Tests.** `renewals-at-the-only-disk-that-works`, `granter-with-the-only-disk-is-lost`, `stand-ins-disk-is-lost-after-a-long-split`, `stopgap-is-lost-with-its-routers-disk`, `only-disk-comes-back-as-an-old-one`,
-`far-steward-hears-of-a-lease-that-one-disk-renewed`, `failed-writes-outdate-a-lease-that-one-disk-renews`, `AStandInThatHasRestartedIsNotItsOwnWitness`, `ALeaseThatOnlyADiskVouchesForIsToldOnceOneDiskHasItsRenewal` and `model.only_disk_*`.
+`far-steward-hears-of-a-lease-that-one-disk-renewed`, `second-restart-after-the-only-disk-is-lost`, `phones-wait-at-a-steward-that-lost-the-only-disk`, `failed-writes-outdate-a-lease-that-one-disk-renews`, `AStandInThatHasRestartedIsNotItsOwnWitness`, `ALeaseThatOnlyADiskVouchesForIsToldOnceOneDiskHasItsRenewal` and `model.only_disk_*`.

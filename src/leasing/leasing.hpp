@@ -120,6 +120,7 @@ class Leasing final : ownership::Environment {
 
   void await_witness(const Claim& record);
   void publish_disk();
+  void tell_stewards(int times);
   bool review_former_owners();
   void save_ring();
   void save_ring_soon();
@@ -140,6 +141,7 @@ class Leasing final : ownership::Environment {
   std::vector<Message> to_self_;                // two at most for each open exchange
   Timer to_self_timer_;
   Timer disk_timer_;
+  Timer lapses_timer_;
   Timer overdue_timer_;
   Timer ring_timer_;
   Timer stranger_timer_;

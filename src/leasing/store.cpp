@@ -48,6 +48,13 @@ bool rests(const Claim& spent, Time now) {
   return !spent.ended() && now < spent.lapses() + ownership::kLongestTransit;
 }
 
+// For as long as a phone may have been told of a renewal that this disk has missed.
+Claim resting_anew(Claim spent, const Context& context) {
+  const Duration rest = context.settings.tentative_lease() + table::kRest - ownership::kLongestTransit;
+  spent.until = std::max(spent.until, context.now + rest);
+  return spent;
+}
+
 }  // namespace
 
 Store::Store(Context& context, const table::Clock& clock, Bytes file)
@@ -186,8 +193,7 @@ void Store::load(Bytes file) {
       erase_loan(record);
     } else if (until != 0s) {
       // A failed write may have moved the file's clock, and left out the renewals.
-      const Duration rest = context_.settings.tentative_lease() + table::kRest - ownership::kLongestTransit;
-      if (contents.damaged_bytes > 0) record.until = std::max(record.until, context_.now + rest);
+      if (contents.damaged_bytes > 0) record = resting_anew(record, context_);
       keep_lapse(record);
     }
   }
@@ -685,7 +691,7 @@ void Store::keep_lapse(const Claim& record) {
 size_t Store::drop_spent() {
   return std::erase_if(kept_, [&](const auto& entry) {
     if (entry.second.until > context_.now) return false;
-    keep_lapse(entry.second);
+    keep_lapse(entry.second.recalled() ? resting_anew(entry.second, context_) : entry.second);
     return true;
   });
 }

@@ -35,6 +35,7 @@ constexpr Duration kLookAgain = 100ms;
 constexpr Duration kTimeToAccept = 2s;
 // A phone that reconnects gives its lease up after 5 s, and may have waited for a steward already.
 constexpr Duration kLongestSave = 2500ms;
+constexpr Duration kLongestFirstSave = 3500ms;
 constexpr Duration kLongestReconnection = 4s;
 constexpr Duration kShortestWait = 1s;
 
@@ -475,12 +476,14 @@ void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const St
   await_save(env, exchange);
 }
 
-// The time that a lease had left needs no second disk. A recalled one may yet be found to be over, so it does
-// need a first. The renewal is published all the same.
+// The time that a lease had left needs no second disk. A recalled one may yet be found to be over, so it
+// waits for a first as long as its phone can. The renewal is published all the same.
 void Granter::await_save(Environment& env, Exchange& exchange) {
   const LeaseRequest request = exchange.request;
-  if (exchange.held_until < env.now() + 1s || !exchange.vouched) return;
-  if (env.now() < exchange.save_overdue) return env.wake(request.phone, exchange.save_overdue - env.now());
+  if (exchange.held_until < env.now() + 1s) return;
+  const Time due = exchange.vouched ? exchange.save_overdue
+                                    : std::max(exchange.save_overdue, exchange.began + kLongestFirstSave);
+  if (env.now() < due) return env.wake(request.phone, due - env.now());
   const Standing standing = env.standing(request.phone, *request.address);
   if (!standing.wins() || standing.lapses < exchange.held_until) return;
   const Seconds left = std::min(std::chrono::floor<Seconds>(exchange.held_until - env.now()),

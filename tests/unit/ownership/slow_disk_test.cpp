@@ -57,11 +57,22 @@ TEST_F(SlowDisk, ALeaseThatOnlyADiskVouchesForIsToldOnceOneDiskHasItsRenewal) {
   claims[0].deadline = reading_at(claims[0].until);
   has_witness = false;
   ask(Kind::init_reboot, address_of(kSelf));
-  pass(4s);
+  pass(3400ms);
   EXPECT_THAT(acks, testing::IsEmpty());
   finish_the_first_save();
   EXPECT_THAT(acks, testing::ElementsAre(2min));
   EXPECT_TRUE(standing(kPhone, address_of(kSelf)).own.value().running());
+}
+
+// Its phone would give it up. If the claim proves to be over, its address rests for as long.
+TEST_F(SlowDisk, ALeaseThatOnlyADiskVouchesForIsToldBrieflyAtTheLastMoment) {
+  start();
+  claims = {{table::until_for(time, 40min), address_of(kSelf), 7, 7, 0, kPhone, Claim::State::firm}};
+  claims[0].deadline = reading_at(claims[0].until);
+  has_witness = false;
+  ask(Kind::init_reboot, address_of(kSelf));
+  pass(3600ms);
+  EXPECT_THAT(acks, testing::ElementsAre(2min));
 }
 
 TEST_F(SlowDisk, NoTimeIsToldOfALeaseThatWasReleased) {
