@@ -58,4 +58,7 @@ The address can still be granted twice within those 2 minutes if its steward hea
 That needs a steward that was beyond a split, or had a failed disk, since before the lease ran out there. In a roomy pool a far steward is not told, but few of its draws can hit the address.
 Closing it needs every steward to remember every address that it has seen used, and so the outage of the second rule.
 
+A recalled lease that is told while no disk saves anything can prove to be over. If its router has died by then, another phone that names the address gets it, unless every router is in reach (`recalled-lease-is-told-from-no-disk-and-proves-over`).
+Not to answer cost half of all reconnections on slow disks, as above.
+
 By reading, an advertisement still goes by the claim's length, whatever disks have it.
