@@ -83,8 +83,12 @@ endif()
 
 # The one test of the daemon itself that also runs cross-built.
 if(TIDEMESH_DAEMON)
-  configure_file(../packaging/tidemesh.toml example/tidemesh.toml COPYONLY)
   string(REPEAT "0123456789abcdef" 4 key)
+  # With the one blank filled in that the operator must.
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ../packaging/tidemesh.toml)
+  file(READ ../packaging/tidemesh.toml example)
+  string(REPLACE [[#operator_key = ""]] "operator_key = \"${key}\"" example "${example}")
+  file(WRITE ${CMAKE_CURRENT_BINARY_DIR}/example/tidemesh.toml "${example}")
   file(GENERATE OUTPUT example/key CONTENT "${key}\n" FILE_PERMISSIONS OWNER_READ OWNER_WRITE)
   add_test(NAME example_configuration COMMAND tidemeshd --config example/tidemesh.toml --check)
   if(CMAKE_CROSSCOMPILING)

@@ -192,7 +192,9 @@ void Bindings::keep_clients(std::vector<Ipv4> owners, std::vector<Ipv4> bound, T
   owners.erase(std::unique(owners.begin(), owners.end()), owners.end());
   phones_ = std::ranges::count_if(owners, is_phone);
   std::ranges::sort(bound);
-  const auto flows_of = [&](Ipv4 owner) -> uint32_t { return std::ranges::equal_range(bound, owner).size(); };
+  const auto flows_of = [&](Ipv4 owner) -> uint32_t {
+    return std::ranges::upper_bound(bound, owner) - std::ranges::lower_bound(bound, owner);
+  };
   Map& clients = *maps_.flows().clients;
   std::vector<Ipv4> known = clients.keys<Ipv4>();
   std::ranges::sort(known);
