@@ -2,6 +2,7 @@
 
 import os
 import re
+import select
 import socket
 import struct
 from dataclasses import dataclass
@@ -10,12 +11,13 @@ import pytest
 
 from rig import GATEWAY, GATEWAY_MAC, Capture, Network, Node, Phone, Router, wait_for
 from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
+from rig.open_bug import open_bug, the_bug
 from rig.packets import udp_packet
 from rig.providers import connect
 from test_guards_fail_closed import GATEWAY6, served_phone
 
 NARROW = 1300
-IP_MTU_DISCOVER, IP_PMTUDISC_OMIT = 10, 5
+IP_MTU_DISCOVER, IP_PMTUDISC_PROBE, IP_PMTUDISC_OMIT = 10, 3, 5
 
 with_either_checksum = pytest.mark.parametrize("offloads", [False, True], ids=["finished", "offloaded"])
 
@@ -167,3 +169,19 @@ def test_tcp_needs_no_error_on_the_narrowest_link(net: Network, address: str) ->
     with near, far:
         assert_crosses(far, near)
         assert_crosses(near, far)
+
+
+@open_bug("it has no room for its stamp, and may not be split")
+def test_an_ipv4_datagram_that_just_fits_a_link_needs_no_error(net: Network) -> None:
+    made = street(net)
+    with made.server.socket(kind=socket.SOCK_DGRAM) as far, made.phone.socket(kind=socket.SOCK_DGRAM) as near:
+        far.bind((SERVER, 9))
+        far.settimeout(10)
+        far.setsockopt(socket.IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE)
+        near.sendto(b"?", (SERVER, 9))
+        back = far.recvfrom(1)[1]
+        far.sendto(bytes(NARROW - 28 - 8), back)
+        assert select.select([near], [], [], 10)[0] and near.recv(1)
+        far.sendto(bytes(NARROW - 28), back)
+        with the_bug():
+            assert select.select([near], [], [], 2)[0]

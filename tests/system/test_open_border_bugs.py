@@ -142,9 +142,12 @@ def test_a_host_on_the_lan_answers_what_the_operators_dnat_leads_to_it(net: Netw
 
 
 @needs_br_netfilter
-def test_a_lampposts_own_firewall_stops_no_phone(net: Network) -> None:
+@pytest.mark.parametrize("filters_tagged", [
+    0, pytest.param(1, marks=open_bug("the bridge shows the firewall even frames that its port has tagged"))])
+def test_a_lampposts_own_firewall_stops_no_phone(net: Network, filters_tagged: int) -> None:
     server, border, lamp = street(net)
     lamp.sysctl("net.bridge.bridge-nf-call-iptables", 1)
+    lamp.sysctl("net.bridge.bridge-nf-filter-vlan-tagged", filters_tagged)
     lamp.nft("table inet own { chain early { type filter hook prerouting priority 0;"
              " ct state new tcp flags & (fin | syn | rst | ack) != syn drop; }; }")
     net.start(border, lamp)
@@ -155,7 +158,8 @@ def test_a_lampposts_own_firewall_stops_no_phone(net: Network) -> None:
         near.settimeout(30)
         near.connect(listener.getsockname())
         near.send(b"hello")
-        assert heard(listener, 10)
+        with the_bug():
+            assert heard(listener, 10)
 
 
 @needs_br_netfilter

@@ -1,6 +1,7 @@
 #include "linux/access_points.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <fstream>
 #include <set>
@@ -305,6 +306,17 @@ TEST_F(Judging, AVerdictThatWasSavedWithTheDeniedStationsIsNotTheNextHostapds) {
   std::filesystem::last_write_time(folder_ + "wlan0", made + 1s);
   run_until_judged();
   EXPECT_THAT(faults(), ElementsAre(HasSubstr("lacks ap_isolate=1")));
+}
+
+using JudgingExpectedToFail = Judging;
+
+TEST_F(JudgingExpectedToFail, AReloadIsJudgedThoughTheDeniedStationsWereSaved) {
+  write("a.conf", "interface=wlan0\nap_isolate=1\n");
+  start("wlan0");
+  run_until_judged();
+  write("a.conf", "interface=wlan0\n");  // and a reload gives it the same list
+  run_until_judged();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(faults().empty()), "faults");
 }
 
 TEST_F(Judging, ARefusalForAMissingFileEndsWhenTheFileIsBack) {
