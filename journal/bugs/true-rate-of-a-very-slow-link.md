@@ -10,6 +10,7 @@
 | B | Small packets may pass in a burst of 16 ms, which at that pace does not hold two. | The burst is at least 600 bytes. |
 | C | An answer after a run of lost echoes let the brake off, and a cut needed a second long wait. | Such an answer is enough, if it has waited long itself. |
 | D | With A, the pace rose at its fastest up to the link's own rate. | It creeps from 85% of `link_kbps`, as on other links. |
+| E | A first echo whose answer met the full queue on the way back was taken to show one on the way there, and the idle direction's pace fell to 16 kbit/s. | It takes two round trips. |
 
 | Change | True rate | Default rate | 120 kbit/s, default |
 |---|---|---|---|
@@ -17,13 +18,14 @@
 | A | 2 of 600 | | |
 | A, B | 1 of 600 | 1 of 600 | 3 of 600 |
 | A, B, C | 1 of 1,000 | 0 of 1,000 | 3 of 1,000 |
-| **All four** | 1 of 1,500 | 1 of 1,500 | |
+| A to D | 2 of 2,400 | 1 of 1,500 | |
+| **All five** | 1 of 2,400 | 0 of 2,400 | |
 
-The download now gets about 145 kbit/s. So few failures cannot tell the last three rows apart: C and D were each read from the trace of a seed that failed.
+The download now gets about 145 kbit/s. So few failures cannot tell the last four rows apart: C to E were each read from the trace of a seed that failed.
 
 **Wrong guesses.** That the wait to aim for should go by the pace, and not by the measured load: 2 of 1,000 failed, and 7 at 120 kbit/s. That the pace should also fall slowly near the configured rate: 7 of 1,500 failed.
 
-**Open.** About one seed in 1,500 still fails. The link's own queue holds under two frames, so small packets are dropped there whenever the pace is a little high.
+**Open.** One seed of those 4,800 still fails, and was not traced. Seeds 1 to 600 hold with both rates, but each change of the wire draws them anew, so CI allows four failures.
 
 **Found on the way.** `IsNotFooledByJitterOrALongerDelay` held on only 11 of 40 seeds. When a link with 30 ms of jitter gained 48 ms of delay, its waits were never level to 8 ms, so the delay was taken for a queue. The pace collapsed and lost over 500 kB on 32 seeds. A plateau now allows for the jitter that the link has shown, and that happens on 3. The test holds on 28, since such jitter still keeps the pace close to the load.
 

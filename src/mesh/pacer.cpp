@@ -284,11 +284,13 @@ void Pacer::on_echoed(NeighbourId neighbour, const Echoed& echoed) {
   if (asked) wait = less_own_delay(pace, {sent, asked->allowed, asked->passed, echoed.received, wait});
   pace.follow_backlog(echoed, lost);
   // A queue that drops echoes is full. If there was one already when the link was first timed, most of it
-  // shows only in round trips. It shows in every one, unlike a stall or a queue on the way back.
+  // shows only in round trips. It shows in every one, unlike a stall or a queue on the way back, so one
+  // alone shows nothing.
+  const bool first = pace.least_echo_trip == Duration::max();
   const Duration trip = context_.arrived - sent - 1us * echoed.kept - std::max(wait, held);
   pace.least_echo_trip = std::min(pace.least_echo_trip, trip);
   pace.trip = trip;
-  const bool overflows = lost && pace.least_echo_trip - kFullQueue > pace.least_trip;
+  const bool overflows = lost && !first && pace.least_echo_trip - kFullQueue > pace.least_trip;
   // The daemon's own delay is no queue. But it may have come after the echo left, so a wait that it could
   // account for shows nothing.
   const Duration aim = pace.aim();

@@ -5,7 +5,7 @@ if(NOT TIDEMESH_SANITIZE)
            COMMAND sh -c [[held=$(seq 34 | xargs -n 1 "$0" run "$1" --engine sim --threads 1 --quiet --seed | grep -c "Every promise held")
                            echo "$held of 34 seeds held" && test "$held" -ge 30]]
                    $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/none-of-200-downloaders-starves.sim.jsonl)
-  # About one seed in 1,500 still shuts a phone out, and any change of the wire draws them anew.
+  # About one seed in 3,000 still shuts a phone out, and any change of the wire draws them anew.
   foreach(file link-below-the-pace-floor.jsonl very-slow-link-with-its-true-rate.sim.jsonl)
     string(REGEX REPLACE "[.].*" "" name ${file})
     add_test(NAME scenario.${name}-on-other-seeds
