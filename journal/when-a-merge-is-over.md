@@ -25,7 +25,8 @@ Routes have no loops, so no router waits for itself. Each hop vouches for *all* 
 **Timers that stay.** Promotions, former owners, canvasses and the crossing of conflicts first now go by state. The flood still takes a link for a merge's during its first 10 s, and `Absences` and `LocalRoams` keep their 20 s and 10 s.
 Those choose only the form in which records travel. The waits of `src/roaming`, `src/exits` and the history for a merge were not moved over.
 
-**Guessed wrongly.** At first a start was held for 4 s after any awaited router was lost, in case that was a fade. In a large district that would have held most starts. It now counts only if the neighbour lacked that router's leases too.
+**Guessed wrongly.** At first a start was held for 4 s after any awaited router was lost, in case that was a fade. In a large district that would have held most starts. It now counts only if the neighbour lacked that router's leases too, and the side that was lost is the larger.
+And a start anywhere served no new phone while any far merge crossed a bad link. It is still not ready then, but serves after 7.5 s if it has the larger side's leases (`FarMerge.*`).
 
 ## What it costs
 

@@ -61,15 +61,19 @@ void Arrivals::begin(Anchor anchor) {
   awaited_.insert(anchor);
 }
 
+void Arrivals::on_leases_lost(Anchor anchor) {
+  if (awaited_.contains(anchor) && !mostly_complete()) broke_off_ = context_.now;
+}
+
 void Arrivals::on_next_hop_changed(Anchor anchor, std::optional<NeighbourId> before) {
   if (anchor == kSelf) return;
   if (flood_.next_hop(anchor)) {
     if (!before) begin(anchor);
     return follow(anchor);
   }
-  if (before && awaited_.contains(anchor) && routers_[anchor].is == State::pending &&
+  if (before && routers_[anchor].is == State::pending &&
       (heard(*before, anchor) == State::pending || mesh_.ours(*before, kSelf) == anchor))
-    broke_off_ = context_.now;
+    on_leases_lost(anchor);
   set(anchor, State::unheard);
   incomplete_.erase(anchor);
   awaited_.erase(anchor);
@@ -85,7 +89,7 @@ void Arrivals::hear(NeighbourId neighbour, Anchor anchor, State state) {
   if (anchor == kSelf) return;
   // The next hop has lost its route, though it may have another before it can retract that.
   if (state < before && flood_.next_hop(anchor) == neighbour) {
-    if (before == State::pending && awaited_.contains(anchor)) broke_off_ = context_.now;
+    if (before == State::pending) on_leases_lost(anchor);
     begin(anchor);
   }
   follow(anchor);

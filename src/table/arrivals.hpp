@@ -22,7 +22,9 @@ class Arrivals {
 
   // Some router in reach has leases that may not have come. One that was met while it was starting has none.
   bool awaited() const { return !awaited_.empty(); }
-  // When such a router last went out of reach, and left its leases with no neighbour.
+  // Fewer are awaited than have come, so this router has the table of the larger side.
+  bool mostly_complete() const { return awaited_.size() < complete_; }
+  // When the larger side last went out of reach, and left its leases with no neighbour.
   Time broke_off() const { return broke_off_; }
   // This router has had all the claims that that one had, at some time since it was ready and in reach.
   bool complete(Anchor anchor) const {
@@ -66,6 +68,7 @@ class Arrivals {
   void set(Anchor anchor, State state);
   void tell(Anchor anchor, State state);
   void begin(Anchor anchor);
+  void on_leases_lost(Anchor anchor);
   void follow(Anchor anchor);
   bool has_claims_of(NeighbourId neighbour);
   void take_words(NeighbourId neighbour);

@@ -95,7 +95,12 @@ bool Readiness::awaits_disks() {
 bool Readiness::has_heard_all() {
   if (!whole_ && table_in_reach()) return false;
   // A neighbour's word may be for a fragment that was cut off.
-  if (arrivals().awaited() || context_.now < arrivals().broke_off() + kLongestFade) return false;
+  if (arrivals().awaited() || context_.now < arrivals().broke_off() + kLongestFade) {
+    // A far merge over a bad link must not keep this router's phones waiting.
+    has_served_ = has_served_ || (context_.now >= overdue() && arrivals().mostly_complete() &&
+                                  !awaits_disks() && !awaits_copies());
+    return false;
+  }
   // One that was serving before those routers came has phones that wait for it.
   const bool faded = reached_ < most_reached_ && context_.now < reached_most_ + kLongestFade;
   if (!whole_ && !has_served_ && faded) return false;

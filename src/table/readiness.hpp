@@ -23,7 +23,7 @@ class Readiness {
   bool informed() const { return stage_ >= Stage::informed && !draining_; }
   // Its district has joined up as well, so it may grant and revoke.
   bool ready() const { return stage_ == Stage::ready && !draining_; }
-  // It has been ready, and is at worst taking the table of routers that have come into reach since.
+  // It has been ready or has the table of most routers in reach, and is at worst taking that of the others.
   bool serves() const { return has_served_ && !draining_; }
   // Restarts nearby can keep a router from being ready for longer than its phones' leases last.
   bool renews() const { return serves() || (caught_up() && !draining_ && context_.now >= overdue()); }

@@ -112,7 +112,7 @@ struct StaleWord : WholeTable {
 };
 
 TEST_P(StaleWord, MakesNoRouterReady) {
-  ASSERT_TRUE(net.run_until([&] { return ready(4); }, 2min));
+  ASSERT_TRUE(net.run_until([&] { return net.peek(4).upkeep->readiness.serves(); }, 2min));
   EXPECT_EQ(leases(4), kMany);
 }
 
@@ -148,6 +148,31 @@ TEST_P(WholeTable, ARouterWhoseLeasesNeverComeIsAwaitedForThreeMinutes) {
   net.run(10s);
   EXPECT_FALSE(net.peek(5).flood.arrivals().awaited());
   EXPECT_EQ(net.peek(5).flood.arrivals().merged(), kRouters - 1);
+}
+
+// Router 5 has been cut off with many leases, and its link is slow. Router 0 starts at the other end.
+struct FarMerge : WholeTable {
+  FarMerge() {
+    net.cut(4, 5);
+    grant_at(5, 0, kMany);
+    net.run(70s);
+    net.link(4, 5, {.kbps = 96});
+    net.mend(4, 5);
+    start(0);
+  }
+};
+
+TEST_P(FarMerge, LetsAStartingRouterServeMeanwhile) {
+  net.run(8s);
+  ASSERT_FALSE(ready(0));
+  EXPECT_TRUE(net.peek(0).upkeep->readiness.serves());
+}
+
+TEST_P(FarMerge, HoldsNoStartUpOnceItHasBrokenOff) {
+  net.run(4s);
+  ASSERT_FALSE(ready(0));
+  net.cut(4, 5);
+  EXPECT_TRUE(net.run_until([&] { return ready(0); }, 3s));
 }
 
 // Router 3 has had no link on which to say that it lost the others.
@@ -272,6 +297,7 @@ TEST_P(BrokenMergeExpectedToFail, HidesNoLocationOfARouterInReach) {
 
 INSTANTIATE_TEST_SUITE_P(Table, BrokenMergeExpectedToFail, testing::Range<uint64_t>(1, 3));
 INSTANTIATE_TEST_SUITE_P(Table, WholeTable, testing::Range<uint64_t>(1, 3));
+INSTANTIATE_TEST_SUITE_P(Table, FarMerge, testing::Range<uint64_t>(1, 3));
 INSTANTIATE_TEST_SUITE_P(Table, StaleWord, testing::Range<uint64_t>(1, 3));
 
 }  // namespace
