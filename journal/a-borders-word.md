@@ -16,12 +16,12 @@ A dead twin still fits loosely once in 32. It then wins only if the true exit is
 
 | Option | Outcome |
 |---|---|
-| A binding is born again after a gap of 35 s | Not enough. A call that pauses is then younger than a border that it visited in an earlier outage. |
+| A binding is born again after a gap of 35 s | Built, and taken out again. A tester (a model) showed that a call that pauses is then younger than a border that was away, and so was never told that it had lost. |
 | The loser erases its binding | The next sweep copies it back from connection tracking. |
 | The loser notices that a tour passed and did not return | A lost tour would look the same. |
 | A binding that was never answered bids nothing | A flow with no answers would move at each roam, and never go back. |
 | A binding has an age once it has carried datagrams for 3 s | A flow that had sent one unanswered datagram did not go back, which `connections-outlive-a-cut` showed. |
-| The loser is told, and keeps an entry with no age | Chosen, with the rebirth. The stop that outbids it sends the tour back by it, once, if it has a daemon and a route. |
+| The loser is told, and keeps an entry with no age | Chosen, with a rebirth only after a long outage of the border's own provider. The stop that outbids it sends the tour back by it, once, if it has a daemon and a route. |
 
 An unanswered binding has no age if all its datagrams left in its provider's last outage, and any other counts from its first answer. Only the phone's datagrams keep it in use.
 
@@ -41,6 +41,8 @@ A receipt ends a wait only if its border has a daemon and a provider that is not
 [had failed before](exits-without-daemons.md#what-the-explorer-found), and so the daemon's guess that such a flow works could go. The flag is the bit that a packet uses for its last chance,
 since 0.6's programs would take a new kind of receipt for a denial during a switch.
 
+At first a silent last resort never ended a wait, and the same tester made two short cuts add up to a reset. It now does after 10 s, or at once if it is the only border.
+
 The 10 s after a blackout are gone. Such a connection now hangs for 34 s from its first segment after the boot, where it hung for 10.
 
 ## Stopped daemons
@@ -50,6 +52,6 @@ a dead router for that long. The lab now excuses a move only where the kernel co
 
 Longer trails also lengthened every outage in which probes passed and tours did not, from 10 s to 30. The explorer found two such in 1,000 seeds. A tour went straight from one border with no daemon to
 another, and now passes the best border between them. And a border beyond a paused router answered probes though it knew that its provider was dead.
-A tour with no room for those calls still takes an untried way.
+A tour with no room for those calls still takes an untried way, and a stopped kernel does not hear of a roam. So a phone that has roamed since the stop trusts that border for only 9 s, much as before.
 
 A call still moves for a moment if its phone returns to a paused router, whose list is old. Touring every border from there would lose all new flows if one of them had died.

@@ -6,6 +6,8 @@
 
 **Fix.** It compares them in every state, on a tour or not, and a router drops a hint whose numbers have jumped. [The options](../a-borders-word.md#whose-a-segment-is).
 
+**Left.** After its border has restarted, a dead twin denies nothing, and wins if the true exit is lost at a roam. A tester (a model) found that.
+
 **Cost.** One comparison for each segment at a border.
 
 **Test.** `test_a_dead_connection_with_the_same_ports_takes_over_no_working_one`

@@ -17,8 +17,8 @@ constexpr uint32_t kMostSyns = 5;
 constexpr Duration kTimeToGoBack = 5s;
 // For which a border that has no daemon is trusted, less the time to be sure.
 constexpr Duration kLongestWithoutDaemon = 29s;
-// Likewise, for a way through a stopped daemon that nothing has taken.
-constexpr Duration kLifeOfUnusedTrail = 9s;
+// Likewise, for a phone that has roamed meanwhile.
+constexpr Duration kLongestAfterRoam = 8s;
 constexpr Duration kLifeOfQuietFlow = 3min;
 
 // Judges one connection, from its events in order.
@@ -141,7 +141,7 @@ class Life {
         });
       }
       if (step.phone == opening_->phone && step.to != kNone)
-        return timeline_.settled(step.to, from, step.t) && step.t < worked + kLifeOfUnusedTrail;
+        return timeline_.settled(step.to, from, step.t) && until < worked + kLongestAfterRoam;
       return step.phone != kNone;
     };
     return timeline_.together(exit(), place(until), from, from) &&
@@ -149,19 +149,9 @@ class Life {
            std::ranges::all_of(inquiry_.scenario.steps, is_harmless);
   }
 
-  // The flow has left by that border for longer than it was owed its first, so it may go back there too.
-  bool has_settled_at(const ConnectionEvent& stray) {
-    const bool goes_on =
-        visit_ != nullptr && visit_->router == stray.router && visit_->t >= stray.t - stray.silence;
-    if (!goes_on) visit_ = &stray;
-    if (stray.t - visit_->t > kExitPatience + kTimeToGoBack && is_forfeit(stray)) second_home_ = stray.router;
-    return stray.router == second_home_;
-  }
-
   // A datagram flow may move while its exit is out of reach, and must then go back.
   void on_stray(const ConnectionEvent& event) {
     waiting_since_ = event.t;
-    if (has_settled_at(event)) return inquiry_.saw("datagrams_strayed");
     Duration worked = event.t;
     const Duration heard = event.t - event.silence - timeline_.reach_limit(event.t - event.silence);
     // A router that was apart from the exit may not have heard of the merge when the phone comes.
@@ -298,8 +288,6 @@ class Life {
   const Timeline& timeline_;
   const ConnectionEvent* opening_ = nullptr;  // null unless it is open
   const ConnectionEvent* wait_ = nullptr;     // the latest
-  const ConnectionEvent* visit_ = nullptr;    // the first stray of the latest run by one border
-  RouterIndex second_home_ = kNone;
   Duration waiting_since_{};
   uint32_t tries_ = 0;  // in a row, each with a way out
   Duration tries_due_{};

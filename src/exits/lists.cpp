@@ -21,6 +21,8 @@ constexpr Duration kLongestBetweenAsks = 2min;
 constexpr Duration kChoreEvery = 1s;
 // Three clean hops. A phone may have gone so far, by routers whose locations have yet to come.
 constexpr uint32_t kLeastWalk = 96;
+// A kernel with no daemon does not hear where a phone has gone, and no probe shows what that costs it.
+constexpr Duration kTrustedAfterRoam = 9s;
 // The other places are kept for borders that faults make necessary.
 constexpr size_t kMostByChoice = 3;
 
@@ -66,9 +68,10 @@ std::vector<ExitId> Lists::borders_of(const Listed& listed) const {
   return named;
 }
 
-bool Lists::is_live(const Listed& listed) const {
+bool Lists::is_live(const Guest& guest, const Listed& listed) const {
   return listed.name == ExitList::kEvery || std::ranges::any_of(borders_of(listed), [&](ExitId exit) {
-           return outlook_.live(exit, true) || outlook_.live(exit, false);
+           return (outlook_.live(exit, true) || outlook_.live(exit, false)) &&
+                  trusted_until(guest, exit) > context_.now;
          });
 }
 
@@ -145,7 +148,7 @@ bool Lists::add(Guest& guest, ExitId exit, bool needed) {
     listed->only_opens = listed->only_opens && !needed;
     return true;
   }
-  const auto live = [&](const Listed& listed) { return is_live(listed); };
+  const auto live = [&](const Listed& listed) { return is_live(guest, listed); };
   if (!needed && (guest.list.size() >= ExitList::kMost - 1 ||
                   std::cmp_greater_equal(std::ranges::count_if(guest.list, live), kMostByChoice)))
     return false;
@@ -208,6 +211,11 @@ std::vector<ExitId> Lists::may_be_missing(const Doubt& doubt, bool v4) const {
   return missing;
 }
 
+Time Lists::trusted_until(const Guest& guest, ExitId exit) const {
+  const Time stopped = outlook_.stopped_at(exit);
+  return stopped < guest.came && !borders_.find(exit)->anchor ? stopped + kTrustedAfterRoam : kNever;
+}
+
 Prospect Lists::prospect_of(const Guest& guest, Choice choice, bool v4) const {
   const Time now = context_.now;
   const bool in_doubt = guest.doubt.until > now;
@@ -219,6 +227,7 @@ Prospect Lists::prospect_of(const Guest& guest, Choice choice, bool v4) const {
   for (const Listed& listed : guest.list) {
     prospect.lists_every_border |= listed.name == ExitList::kEvery;
     for (const ExitId exit : borders_of(listed)) {
+      if (trusted_until(guest, exit) <= now) continue;
       if (outlook_.live(exit, v4))
         (outlook_.keeps_flows(exit, v4) ? prospect.attended : prospect.unattended).push_back(exit);
       // A hint for one that was silent as the phone came is from an earlier visit, and its flow has moved.
@@ -257,7 +266,10 @@ void Lists::replan(Ipv4 address, Guest& guest) {
     if (!v4 && !has_ipv6) continue;
     const Prospect prospect = prospect_of(guest, v4 ? in_ipv4 : in_ipv6, v4);
     for (const ExitId exit : prospect.attended) outlook_.watch(exit);
-    for (const ExitId exit : prospect.unattended) outlook_.watch(exit);
+    for (const ExitId exit : prospect.unattended) {
+      outlook_.watch(exit);
+      guest.replan_at = std::min(guest.replan_at, trusted_until(guest, exit));
+    }
     for (const ExitId exit : prospect.awaited)
       guest.replan_at = std::min(guest.replan_at, outlook_.awaited_until(exit, v4));
     const Stops& last = guest.plan.at(v4 ? 1 : 0);

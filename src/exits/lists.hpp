@@ -84,12 +84,13 @@ class Lists {
 
   static Listed* find(Guest& guest, Name name);
   std::vector<ExitId> borders_of(const Listed& listed) const;
-  bool is_live(const Listed& listed) const;
+  bool is_live(const Guest& guest, const Listed& listed) const;
   bool add(Guest& guest, ExitId exit, bool needed);
   std::optional<ExitId> known_home(const Guest& guest, bool v4) const;
   Doubt doubt_about(const Guest& guest, const table::Location& last) const;
   Choice choose(Ipv4 address, Guest& guest, bool v4);
   std::vector<ExitId> may_be_missing(const Doubt& doubt, bool v4) const;
+  Time trusted_until(const Guest& guest, ExitId exit) const;
   Prospect prospect_of(const Guest& guest, Choice choice, bool v4) const;
   void replan(Ipv4 address, Guest& guest);
   // Gives whether any phone lists one of them.

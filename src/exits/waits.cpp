@@ -6,6 +6,7 @@ namespace tidemesh::exits {
 namespace {
 
 constexpr Duration kPatience = kWaitForExit;
+constexpr Duration kLongestBlink = 10s;
 constexpr Duration kTick = 500ms;
 // A phone's hints follow it once the roam's own messages are out of the way.
 constexpr Duration kHandAfter = 3s;
@@ -112,6 +113,15 @@ bool Waits::is_hopeless(const Hint& hint) const {
          *hint.waited - *hint.refused >= kPatience;
 }
 
+// The last way out keeps its connections, though it cannot vouch for its provider. Another's blink makes none
+// the last.
+bool Waits::has_last_resort(const Hint& hint) const {
+  const Duration blink = outlook_.alone() ? 0s : kLongestBlink;
+  const ExitId exit = hint.exit.value();
+  return outlook_.keeps_flows(exit, hint.flow.v4()) && !outlook_.is_sound(exit, hint.flow.v4()) &&
+         outlook_.changed_at(exit) <= context_.now - blink && hint.refused.value_or(blink) >= blink;
+}
+
 // For a connection that has lost an exit with no NAT, in a district where the kernels cannot take that for
 // granted.
 std::optional<ExitId> Waits::heir_of(const Hint& hint) const {
@@ -146,6 +156,8 @@ bool Waits::judge(Hint hint, Duration since_review) {
       hint.waited = hint.waited.value_or(0s);
     } else if (!hint.ended && !hint.refused && outlook_.is_sound(*hint.exit, hint.flow.v4())) {
       hint.waited.reset();
+    } else if (!hint.ended && has_last_resort(hint)) {
+      hint.waited = hint.refused = std::nullopt;
     }
   }
   if (hint.refused) hint.waited = hint.waited.value_or(0s);

@@ -23,6 +23,7 @@ class Waits {
   void review_within(Duration delay);
   void review();
   bool is_hopeless(const Hint& hint) const;
+  bool has_last_resort(const Hint& hint) const;
   std::optional<ExitId> heir_of(const Hint& hint) const;
   // Gives whether it is waiting.
   bool judge(Hint hint, Duration since_review);

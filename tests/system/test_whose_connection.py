@@ -5,11 +5,13 @@ import select
 import socket
 import struct
 import time
+from typing import Iterator
 
 import pytest
 
-from rig import POOL, Network, wait_for
+from rig import POOL, Network, Phone, wait_for
 from rig.border import SERVER
+from rig.open_bug import open_bug, the_bug
 from rig.providers import Call, Providers, connect, seen_as
 from rig.waiting import repeating
 from test_forgotten_connections import listener, lose_power
@@ -19,8 +21,9 @@ from test_untranslated_exits import exit_of
 MUTE = "table inet mute { chain leaving { type filter hook output priority 0; meta l4proto tcp drop; }; }"
 
 
-@pytest.mark.parametrize("lamp", [0, 2], ids=["old-hint", "no-hint"])
-def test_a_dead_connection_with_the_same_ports_takes_over_no_working_one(net: Network, lamp: int) -> None:
+@contextlib.contextmanager
+def beside_a_dead_twin(net: Network) -> Iterator[tuple[Providers, Phone, socket.socket, socket.socket]]:
+    """A connection by the second border, with the ports of one that the first still has."""
     district = Providers(net)
     phone = district.start()
     with district.server.socket() as server:
@@ -45,9 +48,36 @@ def test_a_dead_connection_with_the_same_ports_takes_over_no_working_one(net: Ne
         near, far = call()
         with near, far, dead_far:
             assert far.getpeername()[0] == district.public_address(district.borders[1])
-            phone.roam(district.lamps[lamp])
-            phone.wait_to_ping(SERVER)
-            assert passes(near, far)
+            yield district, phone, near, far
+
+
+@pytest.mark.parametrize("lamp", [0, 2], ids=["old-hint", "no-hint"])
+def test_a_dead_connection_with_the_same_ports_takes_over_no_working_one(net: Network, lamp: int) -> None:
+    with beside_a_dead_twin(net) as (district, phone, near, far):
+        phone.roam(district.lamps[lamp])
+        phone.wait_to_ping(SERVER)
+        assert passes(near, far)
+
+
+@pytest.mark.long
+@open_bug("a number that was copied from the last daemon's programs denies nothing")
+def test_a_dead_connection_at_a_restarted_border_takes_over_none_in_an_outage(net: Network) -> None:
+    with beside_a_dead_twin(net) as (district, phone, near, far):
+        twins, own = district.borders[:2]
+        twins.stop()
+        net.start(twins)
+        assert passes(near, far)
+        district.set_provider(own, up=False)
+        district.wait_for_exit_of_calls(phone, twins, district.borders[2])
+        time.sleep(3)  # until its provider is silent
+        net.cut_off(district.lamps[1])
+        phone.roam(district.lamps[0])
+        district.wait_for_exit(phone, twins)
+        near.send(b"?")
+        time.sleep(1)
+        district.set_provider(own, up=True)
+        with the_bug():
+            assert select.select([far], [], [], 20)[0]
 
 
 def test_a_call_goes_back_from_a_border_that_its_first_datagrams_met_in_vain(net: Network) -> None:

@@ -236,9 +236,11 @@ struct Binding {
                                    : Bid::of(answered != 0, now - born, idle(now));
   }
 
-  // A datagram is leaving. After a long gap its flow may have settled elsewhere, and is only a visitor here.
+  // A datagram is leaving. A flow that this border failed for longer than its wait is only a visitor here.
   __attribute__((always_inline)) void on_datagram(__u32 now, Outage outage) {
-    if (lacks_flow(now, outage) || idle(now) > Bid::kOwed) born = now;
+    const bool long_failed =
+        outage.is_over() && idle(outage.until) > Bid::kOwed && outage.until - outage.from > Bid::kOwed;
+    if (lacks_flow(now, outage) || long_failed) born = now;
     if (outbid != 0) answered = outbid = 0;
   }
 
@@ -266,9 +268,8 @@ struct Binding {
   __u8 finished : 2;
   __u8 answered : 1;
   __u8 unsolicited : 1;  // it came from outside, and no phone has sent on it
-  __u8
-      outbid : 1;  // and no datagram has left since; connection tracking would bring back one that was erased
-  __u8 numbered : 1;  // these programs have seen `number`, so it is up to date
+  __u8 outbid : 1;       // and unused since; a sweep would bring back an entry that was erased
+  __u8 numbered : 1;     // these programs have seen `number`, so it is up to date
 };
 
 // The last few numbers that the programs have had to tell the daemon.

@@ -115,11 +115,15 @@ INLINE __u32 course_of_datagram(const Packet& packet, __u32 owner, const Stops& 
   // After such a pause its border may have forgotten it.
   constexpr __u32 kLifeOfHint = 25 * kBeatsPerSecond;
   const bool stranded = stops.borders[0] == 0 && !has_default_route(packet);
-  // A way out that is only tried for a moment ends no wait, unless it gives a receipt.
-  if (now - hint.refused > kShortestVisit &&
-      !(stranded && hint.used == hint.refused && has_stayed_since(owner, hint.used)))
+  // A way out that is only tried for a moment ends no wait, unless it gives a receipt. Nor does a pause,
+  // unless a border has come and gone meanwhile, or the phone may have.
+  const bool only_paused = stranded && hint.used == hint.refused && hint.revision == stops.revision;
+  if (now - hint.refused > kShortestVisit && !(only_paused && has_stayed_since(owner, hint.used)))
     hint.end_wait();
-  if (stranded) refuse_here(hint, now);
+  if (stranded) {
+    refuse_here(hint, now);
+    hint.revision = stops.revision;
+  }
   // A kernel with no border in sight may still have the way to one, as after a restart.
   if (stops.borders[0] == 0) return stranded && hint.ended ? kEnded : hint.confirmed * hint.exit;
   // Even if it had begun to tour again, as it does when its exit comes and goes.

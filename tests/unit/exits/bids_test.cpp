@@ -90,7 +90,8 @@ TEST(Bids, AFlowWithNoAnswersGoesBackOnlyToABorderThatCarriedIt) {
 }
 
 TEST(Bids, ABorderThatAFlowHasLeftForGoodIsOnlyVisitedInAnOutage) {
-  const Exit former = Exit(0).carries(0, 10).carries(80, 85);
+  const Exit former =
+      Exit(0, {10 * bpf::kBeatsPerSecond, 60 * bpf::kBeatsPerSecond}).carries(0, 10).carries(80, 85);
   EXPECT_TRUE(Exit(11).carries(11, 79).outbids(former, 86));
 }
 
@@ -99,6 +100,11 @@ TEST(Bids, APeerThatGoesOnSendingToAFormerExitDrawsNoFlowBack) {
   former.loses();
   former.hears(61);
   EXPECT_TRUE(Exit(11).carries(11, 61).carries(130, 130).outbids(former, 131));
+}
+
+TEST(Bids, APauseCostsAnExitNothingAgainstABorderThatWasAway) {
+  EXPECT_TRUE(Exit(0).carries(0, 10).carries(21, 30).carries(90, 95).outbids(Exit(11).carries(11, 20), 96));
+  EXPECT_TRUE(Exit(11).carries(11, 53).carries(92, 97).outbids(Exit(0).carries(0, 10), 98));
 }
 
 TEST(Bids, ABorderThatHasLostAFlowDoesNotWinItAfterAPause) {

@@ -248,13 +248,21 @@ TEST_F(Waits, OneEndsAtARoamIfTheNumbersHaveMovedOn) {
   EXPECT_EQ(after_handing(here, connection(20s, 1s)).waited, 0s);
 }
 
-TEST_F(Waits, OneEndsForAnExitThatWorksButNotForALastResort) {
-  for (const size_t border : {0, 4, 5, 6, 7, 8}) net_[border].standings.publish(silent(), 100);
+TEST_F(Waits, OneEndsForAnExitThatWorksOrIsTheLastResortForLongerThanABlink) {
+  const auto waits = [&] {
+    return after_handing(connection(20s, {}), connection(20s, {})).waited.has_value();
+  };
+  net_[4].standings.publish(silent(), 100);
   arrive(list_of({4}));
-  EXPECT_EQ(after_handing(connection(20s, {}), connection(20s, {})).waited, 20s);
+  for (const size_t border : {0, 5, 6, 7, 8}) net_[border].standings.publish(silent(), 100);
+  EXPECT_TRUE(waits());
+  run(10s);
+  EXPECT_FALSE(waits());
+  net_[0].standings.publish(Upstream::working, 100);
+  EXPECT_TRUE(waits());
   net_[4].standings.publish(Upstream::working, 100);
   run(1s);
-  EXPECT_FALSE(after_handing(connection(20s, {}), connection(20s, {})).waited);
+  EXPECT_FALSE(waits());
 }
 
 TEST_F(Waits, OneGoesOnThoughItsExitIsOffTheListUntilThatHasTakenASegment) {
