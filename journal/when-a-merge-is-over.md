@@ -48,4 +48,5 @@ Then all 150 lost power. These are the times from a router's start until it was 
 | The same, after an earlier blackout: slowest | 8.1 s | 10.1 s |
 
 A word needs one batch at each hop after the last claims, and follows them closely. So at 1,200 routers a side of under ten stays tentative for as long as its merge takes, which has been up to 19.6 s, and not for a fixed 10 s.
-A start waits longer than before while some merge in its fragment is still under way.
+A start waits longer than before while some merge in its fragment is still under way. A tester (a model) restarted routers on real daemons while 12,000 renewals crossed a far link of 48 kbit/s.
+They were ready after 90 s, against 5 s in 0.6.0. A new phone there waited 85 s before such a router could serve, and 4 s after.
