@@ -18,6 +18,8 @@
 | A trial for each key | Two keys may mend the uplink only together. |
 | `set` waits for the trials' verdicts | A trial may have to wait for a provider. `set` names the routers that are still trying. |
 
+At first an update needed IPv4 to work, so a border with only IPv6 stopped a sound one, as another tester (a model) found. Only `nat` needs that, for updates as for `set` (`AnUplinkWithOnlyIpv6VouchesForAllItsSettingsButNat`).
+
 **Cost.** `set` takes one or two more waves. A border whose provider is down takes no value for its uplink until a minute after that is back, and goes back from an update that changes one.
 An update whose program alone breaks an uplink that is down still passes.
 

@@ -697,12 +697,12 @@ nlohmann::json settings_in_force(const Config& config) {
   return all;
 }
 
-std::string uplink_settings_of(const Config& config) {
+nlohmann::json uplink_settings_of(const Config& config) {
   const nlohmann::json all = settings_in_force(config);
-  std::vector<std::string> words;
+  nlohmann::json values;
   for (const char* key : {"uplink", "nat", "uplink_check", "uplink_interval_ms"})
-    words.push_back(fmt::format("{}={}", key, all.at(key).at("value").dump()));
-  return fmt::format("{}", fmt::join(words, " "));
+    values[key] = all.at(key).at("value");
+  return values;
 }
 
 UpdateSettings read_settings_for_update(const std::string& path) {

@@ -85,8 +85,8 @@ void check_singles(const Config& config, records::DistrictSettings district,
 // For each key, its "value" and where that is "from".
 nlohmann::json settings_in_force(const Config& config);
 
-// Those that an update may change and that decide whether the uplink works, as text.
-std::string uplink_settings_of(const Config& config);
+// Those that an update may change and that decide whether the uplink works.
+nlohmann::json uplink_settings_of(const Config& config);
 
 // What the guards go by: these resolvers are open too.
 Config with_former_resolvers(Config config, std::vector<Prefix> former);

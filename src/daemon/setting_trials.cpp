@@ -14,9 +14,8 @@ std::string blind_spot(const records::SingleSettings& values, const Json& status
   for (const auto& [subject, single] : values) {
     if (single.key == "link_kbps") {
       if (is_cut_off(status)) return "it reaches no other router";
-    } else if (const Json works = status.value("uplink_works", Json()); !works.is_null()) {
-      if (works.at("ipv4") != true && (single.key == "nat" || works.at("ipv6") != true))
-        return "its uplink does not work";
+    } else if (is_blind_to(single.key, status)) {
+      return "its uplink does not work";
     }
   }
   return {};

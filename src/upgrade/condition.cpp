@@ -1,5 +1,7 @@
 #include "upgrade/condition.hpp"
 
+#include <fmt/format.h>
+
 #include "linux/io/faults.hpp"
 
 namespace tidemesh::shell {
@@ -29,8 +31,11 @@ std::vector<std::string> ailments_in(const Json& status) {
   if (status.at("way_out") == "none") ailments.emplace_back("it has no way out");
   if (status.at("uplink") == false) ailments.emplace_back("its uplink does not work");
   // An uplink that was down before cannot show that other settings for it do no harm.
-  if (status.contains("uplink_settings") && status.at("uplink_works").at("ipv4") != true)
-    ailments.push_back("its uplink has not worked with " + status.at("uplink_settings").get<std::string>());
+  const Json settings = status.value("uplink_settings", Json::object());
+  for (const auto& [key, value] : settings.items()) {
+    if (is_blind_to(key, status))
+      ailments.push_back(fmt::format("its uplink has not worked with {}={}", key, value.dump()));
+  }
   for (const Json& interface : status.at("interfaces")) {
     if (interface.at("up") != true) ailments.push_back(not_up(interface));
   }
@@ -74,6 +79,11 @@ std::vector<std::string> Condition::losses_since(const Condition& before) const 
     if (std::ranges::count(services, service) == 0) losses.push_back(no_longer(service));
   }
   return losses;
+}
+
+bool is_blind_to(const std::string& key, const Json& status) {
+  const Json works = status.value("uplink_works", Json());
+  return !works.is_null() && works.at("ipv4") != true && (key == "nat" || works.at("ipv6") != true);
 }
 
 bool is_cut_off(const Json& status) { return status.at("routers") == 1 && status.at("known_routers") > 1; }

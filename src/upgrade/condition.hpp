@@ -22,6 +22,8 @@ struct Condition {
   std::vector<std::string> losses_since(const Condition& before) const;
 };
 
+// This is a border whose uplink does not work for any family that the key bears on.
+bool is_blind_to(const std::string& key, const Json& status);
 bool is_cut_off(const Json& status);
 // What to note at the end of an update's trial, beside the services, so that no idle port hides a lost one.
 std::vector<std::string> idle_ports(const Json& status, const Condition& kept);

@@ -97,6 +97,17 @@ TEST(ColdStart, AnUpdateWhoseUplinkFailsOnlyAfterABootYields) {
   EXPECT_EQ(day_with(update, update).last, Turn::passed);
 }
 
+TEST(Condition, AnUplinkWithOnlyIpv6VouchesForAllItsSettingsButNat) {
+  Json border = well_border();
+  border.update({{"uplink_works", {{"ipv4", false}, {"ipv6", true}}},
+                 {"uplink_settings", {{"nat", true}, {"uplink_interval_ms", 500}}}});
+  const Condition before = Condition::of(border);
+  border["uplink_settings"]["uplink_interval_ms"] = 700;
+  EXPECT_TRUE(Condition::of(border).losses_since(before).empty());
+  border["uplink_settings"]["nat"] = false;
+  EXPECT_EQ(Condition::of(border).losses_since(before).size(), 1U);
+}
+
 TEST(ColdStart, AnIdlePortDoesNotMakeUpForALostRadio) {
   Json update = well_border();
   update["interfaces"][1].update({{"present", false}, {"up", false}});
