@@ -147,3 +147,14 @@ def test_phones_get_by_a_queue_that_is_removed_and_nothing_unasked_gets_through_
     line.border.run("ip link delete tidemesh1")
     wait_for("the queue", lambda: has_queue(line.border) and not line.border.ctl("status")["faults"])
     phone.wait_to_ping(SERVER)
+
+
+def test_a_phone_at_the_borders_own_radio_gets_what_has_waited_for_the_uplink(net: Network) -> None:
+    _, border, lamp = district(net)
+    net.give_access(border)
+    border.settings["uplink_kbps"] = DOWN
+    phone = online_phone(net, border, lamp)
+    phone.roam(border)
+    wait_for("its route", lambda: border.hosts(phone.address))
+    for address in [SERVER, SERVER6]:
+        phone.wait_to_ping(address, 5)

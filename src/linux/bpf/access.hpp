@@ -178,10 +178,12 @@ extern "C" SECTION("tc") int port_in(__sk_buff* frame) {
   return pass_bridges_firewall(frame);
 }
 
-// The router passes on only frames that were addressed to it, and a bridge only those that were not.
+// The router passes on only frames that were addressed to it, or that have waited in its uplink's queue. A
+// bridge passes on only those that were not.
 INLINE bool is_bridged_from_phone(__sk_buff* frame) {
   const __u32 from = frame->ingress_ifindex;
-  if (frame->pkt_type == PACKET_HOST || from == 0 || from == tables.access) return false;
+  if (frame->pkt_type == PACKET_HOST || from == 0 || from == tables.access || from == tables.queue.exit)
+    return false;
   for (const __u32 port : tables.other_ports) {
     if (port == from) return false;
   }
