@@ -444,8 +444,10 @@ TEST(OwnOrders, WhatAThiefAdmittedUnderTheIdOfAMemberThatStaysAwayEnds) {
   net.run(5s);
   EXPECT_THAT(admitted(), testing::ElementsAre(2));
   net.start(0, named_settings(0));
-  const ExpiringFile loaded(net[0].admin.records, members_disk);
-  net.run(30s);
+  {
+    const ExpiringFile loaded(net[0].admin.records, members_disk);  // which must not outlive its records
+    net.run(30s);
+  }
   EXPECT_THAT(admitted(), testing::ElementsAre(1, 2));
   net.kill(0);
   net.run(30s);
