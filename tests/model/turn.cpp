@@ -185,11 +185,15 @@ void Turn::save(const Claim& record, Ticket ticket) {
   if (world_.phones.at(record.phone.bytes[5]).request.transaction == 0)
     world_.fault = "1: a claim with no request";
   const auto own = standing(record.phone, record.address).own;
-  // A silent steward may have been passed over.
+  // A silent steward has been passed over: the question about this very address has just been withdrawn.
+  const auto withdraws = [&](const auto& pending) {
+    return pending->from == self() && std::holds_alternative<ownership::GiveBack>(pending->message) &&
+           ring().steward(record.address, now()) == pending->to;
+  };
   world_.history.stand_in_lent |=
       record.generation == 0 && !record.firm() && claims_at(record.address).empty() &&
       !lapses().rests(*this, record.address) && world_.left.waits < bounds_.budget.waits &&
-      bounds_.budget.stale_requests > 0;
+      bounds_.budget.stale_requests > 0 && std::ranges::any_of(world_.pending, withdraws);
   if (record.firm() && !(own && own->firm()) && world_.cut_off == index_ && world_.history.long_alone)
     world_.fault = "10: a router that has long been alone makes a lease firm";
   begin({.kind = Pending::Kind::save, .to = self(), .record = record, .ticket = ticket});
