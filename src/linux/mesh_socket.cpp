@@ -53,12 +53,13 @@ Buffer in_ipv6(const Ipv6& from, const Ipv6& to, Bytes packet, bool wrapped) {
 // The neighbour's mesh_in takes the IPv6 packet out again.
 Buffer in_stamped_ipv4(Bytes ipv6) {
   constexpr uint32_t kLinkLocal = 0xa9fe0101;
+  constexpr uint16_t kDiscardPort = 9;  // on Babel's, other programs would take it for a malformed packet
   Writer before;
   before.u8(0x47).u8(IPTOS_CLASS_CS6).u16(bpf::kCarrierBytes + ipv6.size()).u32(IP_DF).u8(1).u8(access::kUdp);
   Writer after;
   after.u32(kLinkLocal).u32(bpf::kCarrierGroup).u32(bpf::kFraming4).u32(bpf::Wrapping::kStamped);
   const uint16_t sum = access::checksum({before.bytes(), after.bytes()});
-  before.u16(sum).put(after.bytes()).u16(babel::kPort).u16(babel::kPort).u16(8 + ipv6.size()).u16(0);
+  before.u16(sum).put(after.bytes()).u16(kDiscardPort).u16(kDiscardPort).u16(8 + ipv6.size()).u16(0);
   return before.put(ipv6).take();
 }
 
