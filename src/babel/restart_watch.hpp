@@ -20,13 +20,14 @@ class RestartWatch {
   RestartWatch(Context& context, std::function<void(NeighbourId)> on_gone)
       : context_(context), on_gone_(std::move(on_gone)) {}
 
-  // The last daemon's neighbours count as having just fallen silent.
+  // The last daemon's neighbours count as having just fallen silent. Their kernels prolong nothing, since
+  // nobody knows for how long they have had no daemon.
   void restore(const Preserved& preserved) {
     for (const auto& [number, link] : preserved.links) {
       on_up(neighbour_at(number), link.neighbour, link.at);
       slots_.at(neighbour_at(number)).inherited = link.at;
     }
-    for (const auto& [number, link] : preserved.links) on_down(neighbour_at(number));
+    for (const auto& [number, link] : preserved.links) on_down(neighbour_at(number), kRestartTime);
   }
 
   std::optional<NextHop> inherited(LinkNumber link) const {
@@ -49,9 +50,9 @@ class RestartWatch {
     context_.host.forwarding().preserve_link(number_of(neighbour), {id, at});
   }
 
-  void on_down(NeighbourId neighbour) {
+  void on_down(NeighbourId neighbour, Duration longest = kLongestAbsence) {
     slots_.at(neighbour).absent = true;
-    await(neighbour, context_.now + kRestartTime, context_.now + kLongestAbsence);
+    await(neighbour, context_.now + kRestartTime, context_.now + longest);
   }
 
  private:

@@ -118,6 +118,8 @@ bool Waits::is_hopeless(const Hint& hint) const {
 bool Waits::has_last_resort(const Hint& hint) const {
   const Duration blink = outlook_.alone() ? 0s : kLongestBlink;
   const ExitId exit = hint.exit.value();
+  // The phone must be prodded until such a border has said whether it still has the connection.
+  if (outlook_.forgot_at(exit) > context_.now - kPatience) return false;
   return outlook_.keeps_flows(exit, hint.flow.v4()) && !outlook_.is_sound(exit, hint.flow.v4()) &&
          outlook_.changed_at(exit) <= context_.now - blink && hint.refused.value_or(blink) >= blink;
 }
