@@ -22,6 +22,18 @@ INLINE void see_through_fold(Packet& packet) {
   start ^= (start ^ swapped<__u32>(tables.pool6 >> 32)) * is_below(start_of_source(packet) - kFolded, 2);
 }
 
+// For IPv6. These two have no branch, which the verifier would have to follow to the program's end.
+INLINE __u32 is_for_pool(const Packet& packet) {
+  const __u64 index = subnet_of(packet.destination) - tables.pool6;
+  return is_below(index >> 32, 1) * is_below(static_cast<__u32>(index), tables.size);
+}
+
+// For one that is about to leave.
+INLINE bool needs_folding(const Packet& packet) {
+  return opaque(is_below(packet.wrapped, packet.v6) * is_below(0, packet.wrapping.word) *
+                is_for_pool(packet)) != 0;
+}
+
 INLINE bool store_ends(__sk_buff* frame, Packet& packet, __u32 source_start, __u32 word) {
   __u32& source = packet.source.words[0];
   source = swapped(source_start << 28 | swapped(source) % (1 << 28));

@@ -179,15 +179,13 @@ INLINE Outcome forward(__sk_buff* frame, Packet& packet, __u8 ttl) {
   // A packet's fragments must all reach one border, so a short one goes bare wherever a full one would.
   const __u32 full = IPV6_MIN_MTU + added;
   const __u32 room = packet.v6 && packet.fragment != 0 && length < full ? full : length;
-  bool folds = false;
   if (room > IPV6_MIN_MTU) {
     const __u32 mtu = mtu_of(frame, interface);
     if (mtu == 0) return {drop(no_route)};
     if (room > mtu) {
       // IPv6 lets no link refuse so short a packet. One for the pool is folded, and the others have no NAT,
       // so the default routes will do.
-      folds = wraps && index_of(packet, packet.destination) != kOutside;
-      const __u32 longest = folds ? mtu : IPV6_MIN_MTU;
+      const __u32 longest = IPV6_MIN_MTU + (mtu - IPV6_MIN_MTU) * is_for_pool(packet);
       const bool goes_bare = kEntrance == Entrance::hub && packet.v6 && length - added <= longest;
       if (!goes_bare) return {0, Snag::too_long, mtu - added};
       wraps = false;
@@ -201,7 +199,8 @@ INLINE Outcome forward(__sk_buff* frame, Packet& packet, __u8 ttl) {
     packet.set_ttl(frame, ETH_HLEN, ttl);
   }
   packet.hide_from_verifier(frame);
-  if (kEntrance == Entrance::hub && hidden(frame, folds) && !fold(frame, packet)) return {drop(not_routable)};
+  if (kEntrance == Entrance::hub && needs_folding(packet) && !fold(frame, packet))
+    return {drop(not_routable)};
   if (const __u32 slot = detour_of(step.anchor)) {
     if (const int verdict = begin_detour(frame, slot, length); verdict != kPass) return {verdict};
   }
