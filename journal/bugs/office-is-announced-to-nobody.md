@@ -9,3 +9,6 @@
 **Cost.** A provider's private resolver, to which only one border has a route of its own, is now reached by that border alone.
 
 **Test.** `test_an_office_that_one_border_has_opened_is_reached_beside_another`.
+
+**A regression,** found by a tester (a model): a provider's route to 10.0.0.0/8 then drew the traffic for an office at another border. A route by the uplink
+now counts only if it lies within an opened prefix. The test is `test_a_providers_route_to_a_private_range_hides_no_office_at_another_border`.

@@ -38,6 +38,3 @@ The older test's knock by the bridge's group address could not fail, since the r
 
 mac80211 passes a frame between stations through the interface's own egress, with the protocol `ETH_P_802_3`. So `port_out` drops those, on each port, and on an access interface that is hardware. `test_stations_of_one_radio_are_kept_apart_with_or_without_a_daemon` shows the leak once that filter is removed.
 A radio whose firmware relays, or whose interface is made while no daemon runs, runs no code of ours for such a frame. The daemon's refusal stays for those.
-
-**A regression,** found by a tester (a model): with `uplink_kbps`, the new filter took answers that had waited in the uplink's queue for bridged frames, so a phone at the
-border's own radio got none. It now knows that queue. The test is `test_a_phone_at_the_borders_own_radio_gets_what_has_waited_for_the_uplink`.

@@ -20,3 +20,9 @@ The ports of other VLANs are excepted, up to 64 of them. A filter goes with its 
 **Left.** Frames still reach a port with a name that no daemon has seen. A new radio whose file lacks `ap_isolate=1` relays between its own stations, since no code of ours sees those frames.
 
 **Tests.** `test_phones_stay_apart_though_their_ports_rejoin_the_bridge_while_no_daemon_runs`, and the next.
+
+**A regression,** found by a tester (a model): with `uplink_kbps`, the new filter took answers that had waited in the uplink's queue for bridged frames, so a phone at the
+border's own radio got none. It now knows that queue. The test is `test_a_phone_at_the_borders_own_radio_gets_what_has_waited_for_the_uplink`.
+
+**Another,** found likewise: on a trunk, the filter dropped the owner's own frames that came through a second bridge. The ports of other bridges now pass,
+as in `test_the_owners_devices_behind_another_bridge_cross_the_guests_trunk`. By reading, such a port that is made while no daemon runs is still cut off.

@@ -121,8 +121,11 @@ std::set<Prefix> Uplink::networks() const {
   for (const Prefix& to : surroundings_.nearby) {
     // It has gone with the uplink, but another border's may lead there.
     if (told_.best() == Upstream::down && !is_private(to) && !surroundings_.wired.contains(to)) continue;
+    // A provider's route to all of a private range says nothing of an office in it.
+    const bool has_parts = !surroundings_.beyond_uplink.contains(to);
     for (const Prefix& each : open) {
-      if (each.contains(to) || to.contains(each)) networks.insert(each.length > to.length ? each : to);
+      if (each.contains(to) || (has_parts && to.contains(each)))
+        networks.insert(each.length > to.length ? each : to);
     }
   }
   // Shorter prefixes come first.

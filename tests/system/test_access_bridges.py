@@ -203,3 +203,22 @@ def test_phones_reach_each_other_though_hostapd_has_proxy_arp_on(net: Network) -
     wait_for("hostapd to learn the address", lambda: called.mac in router.run("ip -4 neighbour"))
     caller.wait_to_ping(called.address, 5)
     assert called.mac not in caller.run("ip -4 neighbour")
+
+
+@pytest.mark.radio  # for its kernel's VLANs
+def test_the_owners_devices_behind_another_bridge_cross_the_guests_trunk(net: Network) -> None:
+    router, _ = net.line(2)
+    nas, laptop = net.node("nas"), net.node("laptop")
+    net.wire(router, "lan1", nas, "eth0")
+    net.wire(router, "home0", laptop, "eth0")
+    for line in ["add br0 up type bridge vlan_filtering 1", "add br-lan up type bridge",
+                 "add link br0 name br0.20 up type vlan id 20", "add link br0 name br0.1 up type vlan id 1",
+                 "set br0.1 master br-lan", "set home0 master br-lan", "set lan1 master br0"]:
+        router.run(f"ip link {line}")
+    for line in ["br0 vid 20 self", "br0 vid 1 self", "lan1 vid 20"]:
+        router.run(f"bridge vlan add dev {line}")
+    nas.run("ip address add 192.168.1.2/24 dev eth0")
+    laptop.run("ip address add 192.168.1.3/24 dev eth0")
+    router.start(access="br0.20")
+    router.wait_ready()
+    laptop.wait_to_ping("192.168.1.2", 5)

@@ -246,3 +246,19 @@ def test_a_resolver_stays_open_while_a_lamppost_across_a_split_has_named_it(net:
     phone.wait_to_ping(SERVER)
     with bound(phone) as near, bound(office, OFFICE, 53) as far, the_bug():
         wait_for("an answer", lambda: is_answered(near, far), 10)
+
+
+def test_a_providers_route_to_a_private_range_hides_no_office_at_another_border(net: Network) -> None:
+    server = add_internet(net)
+    west, east = (add_border(net, server, name, number, open_prefixes=[OFFICES])
+                  for name, number in [("west", 1), ("east", 3)])
+    lamps = net.line(2)
+    net.link(west, lamps[0])
+    net.link(east, lamps[1])
+    office = add_office(net, west)
+    ip(east, f"route add 10.0.0.0/8 via {SERVER}")
+    net.start(west, east, *lamps)
+    phone = online(net, lamps[1])
+    wait_for("new connections to leave by the east", lambda: calls_from(server, phone) == "198.51.100.3")
+    with bound(phone) as near, bound(office, OFFICE) as far:
+        wait_for("an answer", lambda: is_answered(near, far), 10)

@@ -65,6 +65,11 @@ class Descent {
 AccessPorts find_access_ports(Netlink& netlink, const std::vector<Link>& links, const Link& access) {
   Descent descent(netlink, links);
   descent.from(access, 0, 0);
+  // The owner's own devices may reach a trunk through another bridge.
+  for (const Link& link : links) {
+    if (link.bridge != 0 && std::ranges::count(descent.found.bridges, link.bridge, &Link::index) == 0)
+      descent.found.others.push_back(link);
+  }
   return std::move(descent.found);
 }
 

@@ -8,7 +8,7 @@ namespace tidemesh::os {
 struct AccessPorts {
   std::vector<Link> bridges;
   std::vector<Link> ports;   // those that phones are behind
-  std::vector<Link> others;  // the ports of other VLANs
+  std::vector<Link> others;  // the ports of other VLANs, and then of other bridges
 };
 
 // `access` may be a bridge, or a VLAN or macvlan of one, and so may a port.

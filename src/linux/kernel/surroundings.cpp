@@ -180,6 +180,7 @@ void read_nearby(Netlink& netlink, const std::vector<Link>& links, const Roles& 
     const bool by_uplink = link->name == roles.uplink;
     if (by_uplink ? !is_private(to) : roles.has(link->name)) return;
     found.nearby.insert(to);
+    if (by_uplink && !found.uplink_subnets.contains(to)) found.beyond_uplink.insert(to);
     if (!by_uplink && (link->mac || link->name == "lo")) found.wired.insert(to);
   };
   std::vector<std::pair<Prefix, Exits>> by_several;

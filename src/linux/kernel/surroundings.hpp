@@ -39,8 +39,9 @@ struct Surroundings {
   std::set<Prefix> own_defaults;  // the main table's best default routes, where those do not take the uplink
   // The uplink's subnets, and up to 1,024 networks and own addresses on interfaces that have no role.
   std::set<Prefix> nearby;
-  std::set<Prefix> wired;        // those that are neither on the uplink nor behind a tunnel
-  std::set<Prefix> own_in_pool;  // phones' IPv4 addresses that the kernel takes for its own
+  std::set<Prefix> wired;          // those that are neither on the uplink nor behind a tunnel
+  std::set<Prefix> beyond_uplink;  // those that are private, and are routed by the uplink
+  std::set<Prefix> own_in_pool;    // phones' IPv4 addresses that the kernel takes for its own
 };
 
 Surroundings read_surroundings(Netlink& netlink, const Pool& pool, const Roles& roles);
