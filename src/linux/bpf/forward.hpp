@@ -127,6 +127,12 @@ INLINE bool is_to_be_refused(__sk_buff* frame, const Packet& packet) {
   return repeated;
 }
 
+// Or Linux 6.1 would walk the rest of forward() once for each way of finding the step.
+INLINE void hide_from_verifier(__sk_buff* frame, Packet& packet, Step& step) {
+  packet.hide_from_verifier(frame);
+  step = __builtin_bit_cast(Step, hidden(frame, __builtin_bit_cast(__u32, step)));
+}
+
 enum class Entrance { access, mesh, hub };
 
 // Every packet from or to a phone comes here, with an Ethernet header. `ttl` is the one that it is to leave
@@ -157,8 +163,7 @@ INLINE Outcome forward(__sk_buff* frame, Packet& packet, __u8 ttl) {
       if (snag != Snag::none) return {.snag = snag};
     }
   }
-  packet.hide_from_verifier(frame);
-  step = __builtin_bit_cast(Step, hidden(frame, __builtin_bit_cast(__u32, step)));
+  hide_from_verifier(frame, packet, step);
   bool wraps = packet.wrapping.word != 0;
   if (wraps ? leaves_here(packet) : step.place == Step::kNoRoute) return leave_here(frame, packet);
   if (kEntrance != Entrance::mesh && !step.is_specific() && is_to_be_refused(frame, packet))
@@ -169,6 +174,7 @@ INLINE Outcome forward(__sk_buff* frame, Packet& packet, __u8 ttl) {
   if (interface == 0) return {drop(no_route)};
   if (kEntrance != Entrance::hub && needs_hubs_route(frame, packet)) return {.snag = Snag::needs_hub};
   if (kEntrance == Entrance::hub) {
+    hide_from_verifier(frame, packet, step);
     const __u32 keeps = hidden(frame, !enters_by_tunnel(frame, packet, step));
     packet.wrapping.word *= keeps;
     wraps &= keeps;

@@ -177,7 +177,7 @@ INLINE bool begin_tour(__sk_buff* frame, Packet& packet, const Stops& stops) {
 // Only the border that let a packet in can translate an error about it, and only the phone's router knows
 // where to seek that. So the error follows the route of the packet that it quotes, as far as that router.
 // Gives the stops if it is to tour.
-INLINE const Stops* steer_error(__sk_buff* frame, Packet& packet, Step& step, const Stops* stops) {
+INLINE const Stops* steer_error(__sk_buff* frame, Packet& packet, Step& step) {
   Packet quoted;
   if (tables.steering.has_peers == 0 || !quoted.read(frame, packet.payload + kIcmpHeader)) return nullptr;
   const __u32 owner = owner_of(quoted, quoted.destination);
@@ -186,6 +186,7 @@ INLINE const Stops* steer_error(__sk_buff* frame, Packet& packet, Step& step, co
     packet.wrapping = {own_exit()};
   } else if (is_hosted(owner)) {
     const Hint* hint = hint_of(owner, fingerprint_of_answer(frame, quoted), false);
+    const Stops* stops = stops_of_network(packet);
     if (stops == nullptr) stops = stops_of(owner, packet.v6);
     if (stops == nullptr || stops->borders[0] == 0) return nullptr;
     packet.wrapping = {hint != nullptr && hint->confirmed ? hint->exit
@@ -203,10 +204,10 @@ INLINE const Stops* steer_error(__sk_buff* frame, Packet& packet, Step& step, co
 template <bool kAtHub>
 INLINE Snag steer(__sk_buff* frame, Packet& packet, Step& step) {
   if (packet.options) return Snag::none;
-  const Stops* stops = stops_of_network(packet);
+  const Stops* stops = nullptr;
   if (packet.is_icmp_error(frame)) {
     if (!kAtHub) return Snag::needs_hub;
-    stops = steer_error(frame, packet, step, stops);
+    stops = steer_error(frame, packet, step);
     if (stops == nullptr) return Snag::none;
   } else {
     const __u32 owner = owner_of(packet, packet.source);
@@ -215,6 +216,7 @@ INLINE Snag steer(__sk_buff* frame, Packet& packet, Step& step) {
     // one ended.
     if (kAtHub && !is_hosted(owner))
       return frame->ingress_ifindex == tables.access ? Snag::exit_awaited : Snag::none;
+    stops = stops_of_network(packet);
     if (stops == nullptr) stops = stops_of(owner, packet.v6);
     if (stops == nullptr) return Snag::none;
     const __u32 course = course_of(frame, packet, owner, *stops);
