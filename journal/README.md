@@ -5,12 +5,12 @@ commits that it names. The [manual](../README.md#documentation) describes the pr
 
 | Subject | Files |
 |---|---|
-| Leases | [One rule for who owns an address](one-ownership-rule.md); [Claims, firm leases and conflicts](leases-and-conflicts.md); [Choosing addresses](addresses.md); [One lease for both address families](ipv6-leases.md); [The lease file](store.md); [Finding entries after damage](store-framing.md); [A claim from a disk is a record of its own](claims-from-disks.md); [A RELEASE ends no claim](releases.md); [What no router can know about a lease](limits-of-leases.md); [An arrival with no page of its own](spare-copies.md); [Conflicts go first in a large merge](conflicts-first.md); [The exact rules on the phones' side](access-rules.md); [Ask the winner's router before any refusal](challenges.md) |
-| Roaming | [Ordered host routes, and express handover](host-routes.md); [Hard handovers, and trails](trails.md); [A roam that loses nothing](replay.md); [Sleeping phones](sleeping-phones.md); [Which address a phone uses](which-address.md); [Ask a silent phone, in place of dating it](silent-phones.md); [A location names its phone, and a rival's is held back](locations-name-their-phone.md); [An exit for each flow](flows.md); [A home for each phone, or an exit for each flow](home-or-flow.md); [Keeping short roams local](local-roams.md); [Flows without a sure exit](flows-without-a-sure-exit.md); [The border speaks first](border-speaks-first.md); [802.11k neighbours](neighbour-reports.md); [Resets after two faults](resets-after-two-faults.md); [The slowest roams in a storm](slowest-roams.md); [What a flooded location costs](flood-cost.md); [Returns, rivals and strangers](returns-rivals-and-strangers.md); [Browsing phones filled their sets](browsing-phones.md); [A roam deauthenticates nobody](roams-deauthenticate-nobody.md); [Exits that need no daemon](exits-without-daemons.md); [The second that WPA3 makes a returning phone wait](comeback.md); [Stamps and heirs](stamps-and-heirs.md) |
-| The table | [When to send a batch](batch-timing.md); [Multicast or unicast for batches](multicast-flooding.md); [Finding and moving the difference](catch-up.md); [A first start, with links that come up late](first-start.md); [The table's memory, and the time spent waiting for it](table-memory.md); [Every bound, read against a city](bounds-of-a-city.md); [A city's memory](a-citys-memory.md); [What a far roam costs once packets are stamped](far-roams.md) |
+| Leases | [One rule for who owns an address](one-ownership-rule.md); [Claims, firm leases and conflicts](leases-and-conflicts.md); [Choosing addresses](addresses.md); [One lease for both address families](ipv6-leases.md); [The lease file](store.md); [Finding entries after damage](store-framing.md); [A claim from a disk is a record of its own](claims-from-disks.md); [A RELEASE ends no claim](releases.md); [What no router can know about a lease](limits-of-leases.md); [An arrival with no page of its own](spare-copies.md); [Conflicts go first in a large merge](conflicts-first.md); [The exact rules on the phones' side](access-rules.md); [Ask the winner's router before any refusal](challenges.md); [Renewing on one disk](one-disk.md) |
+| Roaming | [Ordered host routes, and express handover](host-routes.md); [Hard handovers, and trails](trails.md); [A roam that loses nothing](replay.md); [Sleeping phones](sleeping-phones.md); [Which address a phone uses](which-address.md); [Ask a silent phone, in place of dating it](silent-phones.md); [A location names its phone, and a rival's is held back](locations-name-their-phone.md); [An exit for each flow](flows.md); [A home for each phone, or an exit for each flow](home-or-flow.md); [Keeping short roams local](local-roams.md); [Flows without a sure exit](flows-without-a-sure-exit.md); [The border speaks first](border-speaks-first.md); [802.11k neighbours](neighbour-reports.md); [Resets after two faults](resets-after-two-faults.md); [The slowest roams in a storm](slowest-roams.md); [What a flooded location costs](flood-cost.md); [Returns, rivals and strangers](returns-rivals-and-strangers.md); [Browsing phones filled their sets](browsing-phones.md); [A roam deauthenticates nobody](roams-deauthenticate-nobody.md); [Exits that need no daemon](exits-without-daemons.md); [The second that WPA3 makes a returning phone wait](comeback.md); [Stamps and heirs](stamps-and-heirs.md); [A border claims only what it has, and is what it says](a-borders-word.md) |
+| The table | [When to send a batch](batch-timing.md); [Multicast or unicast for batches](multicast-flooding.md); [Finding and moving the difference](catch-up.md); [A first start, with links that come up late](first-start.md); [The table's memory, and the time spent waiting for it](table-memory.md); [Every bound, read against a city](bounds-of-a-city.md); [A city's memory](a-citys-memory.md); [What a far roam costs once packets are stamped](far-roams.md); [When a merge is over](when-a-merge-is-over.md) |
 | Links and routes | [Why Babel is written here](babel-in-the-core.md); [Link cost](link-cost.md); [Failure detection against false alarms](failure-detection.md); [Repairing routes without seqno requests](local-repair.md); [What the slowest reroutes are made of](slowest-reroutes.md); [A default route that cannot loop](default-route.md); [A channel that never recovered](crowded-channel.md); [A ferry on one channel](probes-on-shared-air.md); [When phones fill a link](pacing.md); [Restarting without a gap](graceful-restart.md); [Letting releases mix](mixing-releases.md); [One wrapping, and its MTU](wrapping.md); [The list of borders, in place of an election](list-of-borders.md); [One border with 255 tunnels](many-tunnels.md); [What a crowd gets, what it could get, and where the next uplink goes](crowd-capacity.md); [Showing where the bandwidth runs out](link-load.md); [A network behind only some borders](networks-of-one-border.md); [Sharing a link by phone](sharing-by-phone.md); [Slowing downloads without loss](slowing-without-loss.md); [Choosing borders by load](borders-by-load.md); [Detours, and one entry for many routes](detours.md); [Late daemons in a storm](late-daemons-in-a-storm.md); [What fills the busiest link in a storm](control-in-a-storm.md); [One search and one retraction for each failure](one-repair.md); [Kernels answer for their daemons](keepalives.md) |
 | On Linux | [Netlink against BPF](forwarding-back-ends.md); [The kernel's routing lock](the-routing-lock.md); [The event loop: wake-ups are the cost](event-loop.md); [The daemon's fixed memory](daemon-size.md); [What Linux's Wi-Fi stack showed](real-radios.md); [Rate limits on the public side](access-guards.md); [Keeping phones off a router's own networks](confining-phones.md); [Running a district from one desk](operator.md); [Switches that are off by default](switches.md); [Forwarding in BPF, from end to end](forwarding-in-bpf.md); [The border owns its firewall](border-firewall.md); [Checking an uplink by a phone's path](checks-by-a-phones-path.md); [How a lamppost reaches the internet itself](outbound-addresses.md); [Keeping the stations of one radio apart](station-isolation.md); [Access interfaces as routers' own tools make them](access-bridges.md); [Switch to copies, keep keys out of it, and restore by command](hold-stage-restore.md); [`history` lists what was heard](history-lists-what-was-heard.md); [A firewall that outlasts `flush ruleset`](firewall-and-flush.md); [One kind of record for bans, orders and admissions](records.md); [Confining a phone until it accepts the terms](portal.md); [One command updates the district](updates.md); [Shutting out a stolen lamppost](stolen-lamppost.md); [Packages for OpenWrt](openwrt-packages.md); [A PPP link's old translations](bugs/ppp-keeps-old-translations.md); [A slow start looked like a lost lease](bugs/slow-start-looked-like-a-lost-lease.md); [Updates and revocation, tried by someone who did not write them](deployment-trial.md); [A quiet router sleeps from Hello to Hello](quiet-router.md); [The busiest router's memory](busiest-routers-memory.md); [What a small router pays before any phone comes](empty-buckets.md); [The control socket's requests](control-requests.md); [A district set up from the manual alone](trial-of-the-manual.md); [Phones are kept apart, and their resolver must be named](defaults-for-phones.md); [An old key opens no link, and says nothing](old-key-says-nothing.md); [Settings for phones travel apart from the program](settings-apart-from-the-program.md); [Undoing a thief's admissions, and dating orders through blackouts](undoing-a-thief.md); [The way from 0.5.1](way-from-0.5.1.md); [Measuring roams outside the lab](daily-report.md); [Finding what is wrong at a lamppost](last-hop.md); [Sharing an uplink by phone](sharing-an-uplink.md); [The cost of a turn](cost-of-a-turn.md); [What wakes a router in the ferry](wake-ups-in-the-ferry.md); [Lateness in the timers](lateness-in-the-timers.md); [Commands on a full table](long-lists.md); [Changing one setting](single-settings.md); [Answering an abuse report](port-blocks.md) |
-| The lab and the tests | [The simulator: exact at any thread count](simulator.md); [Running 1,200 daemons on one machine](procs-engine.md); [One run on several machines](several-machines.md); [A lab with full links, shared air and slow processors](loaded-lab.md); [How the lab decides that a promise held](promise-checks.md); [Checks that do not follow the router](strict-checks.md); [Cases and tests that were replaced](replaced-cases.md); [The explorer: stories, not single faults](explorer.md); [An independent check of the promises](independent-check.md); [The code against its specifications, and the lab against its own](specifications.md); [Fuzzing through a whole router](fuzzing.md); [Real networks in tests that leave nothing behind](test-rig.md); [A report that stays quick at 1,200 routers](html-report.md); [NAT in the lab](nat-in-the-lab.md); [Tests that are quick, and do not fail by chance](quick-and-steady-tests.md); [A record of real daemons after the redesign of leases and roaming](record-of-0.5.md); [Breaking the packet's path](breaking-the-packets-path.md); [Breaking the operator's tools](breaking-the-operators-tools.md); [The first full-size run with NAT](exits-at-full-size.md); [Connections that hung, with several borders](bugs/connections-that-hung.md); [A far border, and a border's old run](bugs/far-border-and-old-run.md); [A budget for the lab's probes](probe-budget.md); [Cities in the lab](cities.md); [System tests that failed by chance](bugs/system-tests-that-failed-by-chance.md); [Keeping the lab punctual on a full machine](punctual-lab.md); [A city of real daemons on many machines](city-on-many-machines.md); [The last check of 0.5](last-check-of-0.5.md); [The simulator runs the real BPF programs](forwarding-written-once.md); [A record of real daemons with the new exits](record-of-0.6.md); [A cheaper lab, and where its time goes](cheaper-lab.md); [A budget that is counted](counted-budget.md); [A record of real daemons during the work on storms](record-of-the-storm-work.md); [The last check of 0.6](last-check-of-0.6.md) |
+| The lab and the tests | [The simulator: exact at any thread count](simulator.md); [Running 1,200 daemons on one machine](procs-engine.md); [One run on several machines](several-machines.md); [A lab with full links, shared air and slow processors](loaded-lab.md); [How the lab decides that a promise held](promise-checks.md); [Checks that do not follow the router](strict-checks.md); [Cases and tests that were replaced](replaced-cases.md); [The explorer: stories, not single faults](explorer.md); [An independent check of the promises](independent-check.md); [The code against its specifications, and the lab against its own](specifications.md); [Fuzzing through a whole router](fuzzing.md); [Real networks in tests that leave nothing behind](test-rig.md); [A report that stays quick at 1,200 routers](html-report.md); [NAT in the lab](nat-in-the-lab.md); [Tests that are quick, and do not fail by chance](quick-and-steady-tests.md); [A record of real daemons after the redesign of leases and roaming](record-of-0.5.md); [Breaking the packet's path](breaking-the-packets-path.md); [Breaking the operator's tools](breaking-the-operators-tools.md); [The first full-size run with NAT](exits-at-full-size.md); [Connections that hung, with several borders](bugs/connections-that-hung.md); [A far border, and a border's old run](bugs/far-border-and-old-run.md); [A budget for the lab's probes](probe-budget.md); [Cities in the lab](cities.md); [System tests that failed by chance](bugs/system-tests-that-failed-by-chance.md); [Keeping the lab punctual on a full machine](punctual-lab.md); [A city of real daemons on many machines](city-on-many-machines.md); [The last check of 0.5](last-check-of-0.5.md); [The simulator runs the real BPF programs](forwarding-written-once.md); [A record of real daemons with the new exits](record-of-0.6.md); [A cheaper lab, and where its time goes](cheaper-lab.md); [A budget that is counted](counted-budget.md); [A record of real daemons during the work on storms](record-of-the-storm-work.md); [The last check of 0.6](last-check-of-0.6.md); [Failures that were not traced](untraced.md) |
 | Past figures | [The baseline](baseline.md); [Tuning babeld and BIRD](peers.md); [The figures of 0.2.0](figures-0.2.0.md); [What the new rules and the BPF path cost at full size](figures-after-the-bugs.md); [Beside babeld, BIRD and the baseline, before 0.5](peers-before-0.5.md); [Measuring batman-adv](batman-adv.md); [The figures of 0.3.0 and 0.4.0](figures-0.3.0-and-0.4.0.md); [The figures of 0.5.0](figures-0.5.0.md); [The figures of 0.6.0](figures-0.6.0.md); [Where the time goes](where-the-time-goes.md); [What a storm does after its cut](storm-after-its-cut.md) |
 
 ## Bugs
@@ -415,3 +415,96 @@ found later. Those that are still open are among the [known issues](../README.md
 - [The lab passed a duplicate after a blackout, and any short ACK](bugs/lab-missed-two-lease-faults.md)
 - [`history` named an innocent phone, and `set` claimed routers that would not follow](bugs/desk-answers.md)
 - [A test's first frame was lost on a new cable](bugs/first-frame-on-a-new-cable.md)
+- [A full tour ended at a paused border](bugs/a-full-tour-and-a-paused-border.md)
+- [An abuse report named the wrong phone](bugs/abuse-report-names-the-wrong-phone.md)
+- [An alert is lost among routers with one name](bugs/alert-is-lost-among-namesakes.md)
+- [With the default settings, whoever opened a lamppost could make it a border](bugs/any-lamppost-can-be-a-border.md)
+- [The audit failed by two of its own checks](bugs/audit-fails-by-its-own-checks.md)
+- [A phone with only IPv6 lost a firm lease that it was using](bugs/awake-ipv6-winner-gives-way.md)
+- [A change that cut off every phone passed](bugs/bad-change-passes.md)
+- [A block comes with its last holders' connections](bugs/block-comes-with-old-connections.md)
+- [A border with a radio answered ARP for its provider's gateway](bugs/border-answers-arp-for-its-provider.md)
+- [A border with phones answers ARP for its provider's gateway](bugs/border-answers-for-its-providers-gateway.md)
+- [A border went on naming an address's last holder](bugs/border-names-the-last-holder.md)
+- [A busy `trace` says that there is no lease](bugs/busy-trace-denies-a-lease.md)
+- [A call moved because a daemon was stopped](bugs/call-moves-beside-a-stopped-daemon.md)
+- [A call stayed at a border that it had once touched](bugs/call-never-goes-back.md)
+- [Clones with a lease each go unreported after a merge](bugs/clones-with-a-lease-each.md)
+- [A closed prefix stays open to old connections](bugs/closed-prefix-stays-open.md)
+- [The table's copy was starved, shrunk or left unread](bugs/copy-is-starved-shrunk-or-unread.md)
+- [After 16 blackouts the table's copy lost its newest leases](bugs/copy-loses-an-era.md)
+- [A crowd outruns its hints](bugs/crowd-outruns-its-hints.md)
+- [A roam into a dead end is timed as instant](bugs/dead-end-roam-is-timed-as-instant.md)
+- [A dead connection took over a working one](bugs/dead-twin-takes-a-connection.md)
+- [A declined prefix is not withdrawn after a roam](bugs/declined-prefix-stays.md)
+- [The operator's DNAT fails at a border's own radio](bugs/dnat-at-a-borders-own-radio.md)
+- [The operator's DNAT to the LAN gets no answers](bugs/dnat-to-the-lan-gets-no-answer.md)
+- [Flows stay with the uplink's former subnet](bugs/flows-keep-a-former-subnet.md)
+- [Open flows stay untranslated after `nat` is turned on](bugs/flows-stay-untranslated.md)
+- [A listener is not told that its border's tracking was flushed](bugs/flush-is-told-to-no-listener.md)
+- [Fragments never finish their tour](bugs/fragments-never-finish-their-tour.md)
+- [A full disk erases newer records first](bugs/full-disk-erases-newer-records.md)
+- [With its hints full, a router ends no lost connection](bugs/full-hints-end-no-connection.md)
+- [With /run full, an address's next holder got the last one's data](bugs/full-run-forgets-holders.md)
+- [A border's full tables gave wrong answers](bugs/full-tables-at-a-border.md)
+- [Going back drops what was set](bugs/going-back-drops-what-was-set.md)
+- [A guess ended a firm lease](bugs/guess-ends-a-lease.md)
+- [An image keeps an old sent key](bugs/image-keeps-an-old-key.md)
+- ["In step with my neighbours" was taken for "I have my fragment's table"](bugs/in-step-is-not-caught-up.md)
+- [A search for the gateway in IPv6 ends a phone's IPv4](bugs/ipv6-greeting-ends-ipv4-credit.md)
+- [A lamppost's own firewall stops phones](bugs/lampposts-prerouting-stops-phones.md)
+- [A flow that begins while a border's LAN is down never works](bugs/lan-blink-translates-a-flow.md)
+- [The last border's alert resolves itself](bugs/last-border-alert-resolves-itself.md)
+- [A prefix from across a split is neither carried nor withdrawn](bugs/later-prefix-is-neither-carried-nor-withdrawn.md)
+- [A link that dropped stamped packets looked sound](bugs/link-that-drops-stamps.md)
+- [A local roam overlooked the phone's last router](bugs/local-roam-overlooks-the-last-router.md)
+- [A long datagram never leaves a border's own radio](bugs/long-datagram-at-a-borders-radio.md)
+- [The map's search finds the router that was replaced](bugs/map-finds-the-replaced-router.md)
+- [The map joins points into a street](bugs/map-joins-points.md)
+- [The map shows the answer to an earlier search](bugs/map-shows-an-earlier-answer.md)
+- [The map stays green when its router is gone](bugs/map-stays-green.md)
+- [After a `revoke`, an older order beat a later one](bugs/mark-voids-a-later-order.md)
+- [Merged packets undo the uplink's shares](bugs/merged-packets-undo-the-shares.md)
+- [A router that had missed the new operator's key looked sound](bugs/missed-operators-key-is-not-shown.md)
+- [An opened network beyond the uplink, or by two next hops, is not announced](bugs/network-by-the-uplink-is-not-listed.md)
+- [A new border that heard nobody let its phones past the portal](bugs/new-border-skips-the-portal.md)
+- [A router that was enrolled beyond a split kept the district split](bugs/new-member-keeps-a-split.md)
+- [With no targets, no alert rings](bugs/no-alert-without-targets.md)
+- [An opened network behind a tunnel gets no answers through](bugs/no-answers-by-a-tunnel.md)
+- [A district with no operator's key has no way back to 0.5.1](bugs/no-way-back-without-a-key.md)
+- [An opened office behind a tunnel got no answers through](bugs/office-behind-a-tunnel-is-not-heard.md)
+- [An opened office beyond the uplink, or by two next hops, was announced to nobody](bugs/office-is-announced-to-nobody.md)
+- [Flow offloading hides a dead line](bugs/offloading-hides-a-dead-line.md)
+- [Leases ran out at the only disk that worked](bugs/only-disk-is-the-routers-own.md)
+- [A passing crowd evicted the phones that stayed](bugs/passing-crowd-evicts-resting-phones.md)
+- [Plain routes drop answers that come by another border](bugs/plain-routes-drop-stray-answers.md)
+- [`port_blocks` erases the operator's traffic class](bugs/port-blocks-erase-the-class.md)
+- [A portal inside a wide pool passed `--check`, and no phone reached it](bugs/portal-inside-the-pool.md)
+- [The record of ports is kept for ever](bugs/ports-are-kept-for-ever.md)
+- [After a border's reboot, prods fill the links](bugs/prods-fill-the-links.md)
+- [Short leases ran out on thin links](bugs/renewal-drowns-on-a-thin-link.md)
+- [`report` loses bytes with the access bridge](bugs/report-loses-a-bridges-bytes.md)
+- [A border closes a resolver that running leases name](bugs/resolver-closes-too-soon.md)
+- [Restarts changed what a router made of a border](bugs/restart-turns-a-doubt-into-a-loss.md)
+- [Phones reached each other after hostapd restarted while no daemon ran](bugs/restarted-hostapd-joins-phones.md)
+- [`revoke` gave an older order again](bugs/revoke-gives-a-stale-word.md)
+- [A second lease's route stays behind when its phone returns](bugs/second-lease-stays-behind.md)
+- [A second prefix runs out while its phone uses it](bugs/second-prefix-runs-out-in-use.md)
+- [`show` blames the whole way out for IPv6 alone](bugs/show-blames-all-for-ipv6.md)
+- [`show` blames a border that has many tunnels](bugs/show-blames-many-tunnels.md)
+- [`show` misses one border's dead provider](bugs/show-misses-a-dead-provider.md)
+- [`show` misses a lossy way out](bugs/show-misses-a-lossy-way-out.md)
+- [`show` misses refused phones](bugs/show-misses-refused-phones.md)
+- [A silent steward cost a phone its lease](bugs/silent-steward-costs-a-lease.md)
+- [A small fragment refuses a lease that was made firm beyond it](bugs/small-fragment-refuses-a-promoted-lease.md)
+- [One phone's ban replaced another's](bugs/snapshot-reuses-a-bans-name.md)
+- [Packets with no room for their stamp](bugs/stamp-does-not-fit.md)
+- [A stock router's default route takes phones from the only border](bugs/stock-default-beats-the-only-border.md)
+- [A stopped update's settings reached every router](bugs/stopped-update-spreads-its-settings.md)
+- [A very slow link shut a phone out if its rate was configured](bugs/true-rate-of-a-very-slow-link.md)
+- [IPv6 by a tunnel takes the shared line](bugs/tunnel-takes-the-shared-line.md)
+- [`unban` fails until the switch](bugs/unban-fails-until-the-switch.md)
+- [A file that hostapd had not read closed its radio](bugs/unread-hostapd-file-closes-the-radio.md)
+- [One border with NAT kept all untranslated connections from moving](bugs/untranslated-beside-a-nat.md)
+- [A quiet VPN on port 53 is forgotten](bugs/vpn-on-port-53-is-forgotten.md)
+- [A lost connection was ended too soon, late or never](bugs/wait-begins-again.md)

@@ -561,3 +561,24 @@ a datagram flow may move while its exit is out of reach and must go back, and TC
 | A new router with no neighbour goes by its own file. One that the order has not reached believes a thief. | Accepted. |
 
 The reader compared only the names of the new tests of saved state, settings, far hosts and radios' faults, and did not read most of the audit's own unit tests.
+
+## For 0.7
+
+Each verdict is by a tester (a model) who wrote none of the change, and mostly by reading.
+
+| Old | New | Verdict |
+|---|---|---|
+| The audit dated a cut as it began, and owed a released address as firm. | [Both ends of a cut, and the promised allowance](bugs/audit-fails-by-its-own-checks.md) | Accepted. No run of twelve used the allowance. |
+| Tests of challenges and clocks, and four scenarios, demanded that an unused lease gives way. | The same set-ups demand that it stands, and that its rival is renumbered. | Accepted as tests. The limit on a lease that ran out in a blackout is **wider**: it now renumbers a running rival. |
+| The lab took any short ACK after any disk's fault, and passed L4. | The fault must be since the last whole ACK, and the renewal is demanded. | Stricter. |
+| With `lease_s` under 180, a lapsed address rests only while a router is away or has just come. | Also for half a lease after any start (`long_rest`). | **Rejected** as an added allowance. It stays, since the narrower rule granted addresses twice in 7 of 1,500 runs, and is a known issue. |
+| The model never excused a silent steward's address. | It does, once a question to that steward has gone unanswered. | The first form was rejected as too wide. The narrower one had no second reading. |
+| `overloaded-renewals-thin` was an expected failure. | Four seeds of six must hold. | Accepted, but loose. |
+| A copy is written out of turn at syncs of 1 s; a lapsed lease is kept for 10 s after a merge. | Syncs of 2.6 s, since 1 s can no longer fail; until the leases have come | Accepted. |
+| Two scenarios and one system test had connections reset 10 s after a blackout. | They wait for the whole 34 s. | Accepted. They asserted the shortcut that reset working connections. |
+| A router that does not return is given up within 30 s. | 55 s, since its kernel may carry calls for 35. | Accepted, though 45 would do. |
+| `connection_kept` excused any move beside a stopped daemon. | Only where its kernel cannot stand in. | Stricter. An excuse for a flow's second border was rejected, and taken back. |
+| Expected failures on links of 120 and 200 kbit/s | 80 and 100 kbit/s, so that they still show | Accepted. Nothing guards 120 kbit/s now, where one run in 300 fails. |
+| `--check` passed the example's file as it is. | With its operator's key filled in | Accepted. |
+| The case `update_passes_while_it_serves_no_phones` began with no fault in a district that was not enrolled. | With one `enrol` | As strict. It holds, and is broken on 0.6.0. |
+| The case `misfit_lets_a_harmful_value_pass` needed `set` to exit 0 for a value that a router refuses. | `test_a_value_is_in_force_during_its_trial_though_another_does_not_fit` | Accepted. |

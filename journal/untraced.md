@@ -34,3 +34,15 @@ These were seen under 0.5.1 or earlier:
 - One daemon's restart in a triangle dropped packets for its whole absence.
 - [Three seeds](explorer.md#the-last-run-before-051) left a phone with no internet for a second, or waiting for an address. A fourth reset a connection, under the old exits.
 - A simulated city grew by 0.5 GB a second.
+
+## While 0.7 was built
+
+| Run | What happened |
+|---|---|
+| `--exits --most-routers 16` 700381, 600563, 700783 | A download was ended after an idle visit to its exit, and two others broke `connection_kept`. |
+| `--sleepers` 65301458; `--delays` 65300550, 65300878 | They failed before the fixes of leases too. |
+| `--exits` 98300967 | A silent loser was thrown off 0.1 ms late. |
+| A soak of about 330 confirmed orders | One admission lost to an `unadmit` from before a blackout. Its log fits the rule for eras that no router can compare. |
+
+These required tests hold on their own seeds, but a change of the wire draws those anew: `none-of-many-downloads-stalls` fails on 13% of seeds,
+`found-last-addresses-beyond-slow-links` on 4% and `quick-reroute` on 0.5%. `Pacer.IsNotFooledByJitterOrALongerDelay` holds on 28 of 40.
