@@ -71,7 +71,7 @@ def give(giver: Router, desk: Desk, label: str, release: Path, tool: Path, setti
 
 
 @contextlib.contextmanager
-def going_on(call: Call, silences: list[float]) -> Iterator[None]:
+def going_on(call: Call, silences: list[float], may_move: bool = False) -> Iterator[None]:
     """Notes its longest silence. Only lost datagrams count, so a test that is itself late sees none."""
     sent_at: dict[int, float] = {}
 
@@ -81,7 +81,10 @@ def going_on(call: Call, silences: list[float]) -> Iterator[None]:
 
     with contextlib.closing(call), repeating(step, 0.02):
         call.wait_for_progress("its start")
-        yield
+        with call.may_move() if may_move else contextlib.nullcontext():
+            yield
+            if may_move:
+                call.wait_to_go_back("the switch")
         call.wait_for_progress("the switch")
     answered = sorted(call.answered & sent_at.keys())
     longest = max((sent_at[b] - sent_at[a] for a, b in zip(answered, answered[1:]) if b > a + 1), default=0)
@@ -113,6 +116,7 @@ class District:
             self.order(old, *words)
         self.bans = {PEST: "spam"}
         self.silences: list[float] = []
+        self.calls_may_move = False
         self.ids = {row["name"]: row["id"] for row in self.keeper.ctl("routers")}
         self.certain, self.first_moment = dict(self.leases), self.wait_for_history()
         self.last_moment = self.first_moment
@@ -153,7 +157,8 @@ class District:
                     for address in [SERVER, SERVER, SERVER6, SERVER6]]
             assert all(passes(near, far) and passes(far, near) for near, far in idle)
             for address in [SERVER, SERVER6]:
-                stack.enter_context(going_on(Call(server, address, phone, insists=True), self.silences))
+                call = Call(server, address, phone, insists=True)
+                stack.enter_context(going_on(call, self.silences, self.calls_may_move and address == SERVER))
             yield
             # On half of the idle ones the server speaks first.
             for (near, far), way in zip(idle, [1, -1, 1, -1]):
@@ -220,6 +225,8 @@ def test_a_switch_loses_no_lease_order_history_or_connection(net: Network, desk:
 @pytest.mark.parametrize("failure", ["no-start", "crashes"])
 def test_a_failed_trial_goes_back_and_loses_nothing(net: Network, desk: Desk, old: Path, failure: str) -> None:
     district = District(net, desk, old)
+    # The held copies start afresh, and those of 0.6.0 then send a call by the first border that is back.
+    district.calls_may_move = old == EARLIER["0.6.0"]
     district.stage(NEW, "next", metrics_listen="127.0.0.1:9100")
     with district.traffic(), contextlib.ExitStack() as squatters:
         for router in district.routers * (failure == "no-start"):
