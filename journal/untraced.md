@@ -46,3 +46,5 @@ These were seen under 0.5.1 or earlier:
 
 These required tests hold on their own seeds, but a change of the wire draws those anew: `none-of-many-downloads-stalls` fails on 13% of seeds,
 `found-last-addresses-beyond-slow-links` on 4% and `quick-reroute` on 0.5%. `Pacer.IsNotFooledByJitterOrALongerDelay` holds on 28 of 40.
+
+At a load of 115 on 32 cores, while starts took 7 s, a daemon once gave no answer to `status` just after a revocation.

@@ -21,6 +21,7 @@ constexpr Duration kTurn = 2s;
 constexpr Duration kWorthTelling = 2s;
 // What only saves time is left out when a channel holds this many bytes, so that nothing else is dropped.
 constexpr size_t kMostQueued = 4096;
+constexpr size_t kMostWanted = 1024;  // any others come with the catch-up
 
 static_assert(RecordSet::kSlots % kSumsInMessage == 0);
 
@@ -245,10 +246,14 @@ bool Replicator::awaits_orders() const {
 }
 
 void Replicator::ask_for(const Name& name) {
+  if (wanted_.size() < kMostWanted) wanted_.push_back(name);
   for (const auto& [neighbour, peer] : peers_) {
-    if (peer.may_have_more() && channels_.has_room(neighbour, kMostQueued))
-      channels_.send(neighbour, encode(Wanted{Place::of(name)}));
+    if (peer.may_have_more()) ask(neighbour, name);
   }
+}
+
+void Replicator::ask(NeighbourId neighbour, const Name& name) {
+  if (channels_.has_room(neighbour, kMostQueued)) channels_.send(neighbour, encode(Wanted{Place::of(name)}));
 }
 
 bool Replicator::pulling() const {
@@ -265,6 +270,10 @@ void Replicator::poll() {
     unsigned_orders_ = settings.unsigned_orders;
     for (const auto& [neighbour, peer] : peers_) compare_again(neighbour);
   }
+  const auto is_level = [](const auto& each) {
+    return each.second.gave_digest && !each.second.may_have_more();
+  };
+  if (!wanted_.empty() && !peers_.empty() && std::ranges::all_of(peers_, is_level)) wanted_.clear();
   if (!std::exchange(busy_, false)) return;
   const bool news_due = context_.now >= news_due_;
   for (auto& [neighbour, peer] : peers_) {
@@ -294,6 +303,9 @@ void Replicator::serve(NeighbourId neighbour, Peer& peer) {
 
 void Replicator::pull(NeighbourId neighbour, Peer& peer) {
   context_.count("records.pulls");
+  // A question is lost with its link, or may have found none.
+  std::erase_if(wanted_, [&](const Name& name) { return records_.find(name).has_value(); });
+  for (const Name& name : wanted_) ask(neighbour, name);
   peer.pulled_sum = std::exchange(peer.unlike_sum, std::nullopt);
   peer.pull_heard = context_.now;
   peer.learnt = 0;

@@ -162,6 +162,7 @@ class Replicator final : records::RecordSet::Watcher {
   };
 
   void on_record(const records::Record& record) override;
+  void ask(NeighbourId neighbour, const records::Name& name);
   void owe(Peer& peer, const records::Name& name);
   Duration clock() const;
   void hear_clocks(NeighbourId from, Duration reading, const records::Stamp& stamp,
@@ -191,6 +192,7 @@ class Replicator final : records::RecordSet::Watcher {
   const records::Record* heard_ = nullptr;  // the one in hand
   bool source_was_pulled_ = false;
   bool has_pulled_orders_ = false;
+  std::vector<records::Name> wanted_;  // until the catch-up is over
   Time news_due_ = Time::min();
   bool busy_ = false;  // some peer may be
 };

@@ -224,6 +224,20 @@ TEST_F(Admissions, AnEmptyRouterGetsOneCopyAndFirstWhatCannotWait) {
   EXPECT_LT(admin_bytes(net_) - before, 20U * 50'000);
 }
 
+TEST_F(Admissions, WhatCannotWaitIsAskedForAgainOnceThereIsALink) {
+  net_ = town(4, 3);
+  fill(50'000);
+  const Mac last = Mac::of(0xfeff'ffff'ffff);
+  admit(at(0), last, 1h);
+  net_.run(5s);
+  net_.start(3);
+  net_[3].admin.replicator.ask_for(records::admission_of(last));
+  ASSERT_TRUE(net_.run_until([&] { return net_.peek(3).admin.replicator.catching_up(); }, 10s));
+  net_.run(1s);
+  EXPECT_TRUE(net_[3].admin.replicator.catching_up());
+  EXPECT_GT(admitted_until(at(3), last), net_.now());
+}
+
 TEST_F(Admissions, ARushedOneOutrunsTheBusyNews) {
   net_ = town(12, 1);
   for (uint32_t i = 0; i < 100; ++i) {
