@@ -22,7 +22,8 @@ beside borders that ran 0.5.1. Both moved a second before their router's 0.5.1 w
 A call's exit is often not its nearest border here, even with no roam, both in 0.7 and before it.
 
 Over a mix of delays, a call moved in 9 runs of 16 on the way back from 0.7, and in 2 of 12 from the programs before this release's fixes.
-The runs were not matched, and the load varied. **So the fault is older, but 0.7 may have made it more likely.** Why 0.5.1 does not learn the exit from the borders is not traced.
+Those runs were not matched. With the two roams and the lampposts 8 s late, it was 2 of 4 against 0 of 4.
+**So the fault is older, but 0.7 may have made it more likely.** Why 0.5.1 does not learn the exit from the borders is not traced.
 
 **Tests.** No router was changed, and no test forces these. The two tests of a whole switch run alone, with the same demands.
 After a failed trial from 0.6.0, a call may move, and must go back.
