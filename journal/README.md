@@ -509,3 +509,4 @@ found later. Those that are still open are among the [known issues](../README.md
 - [A quiet VPN on port 53 is forgotten](bugs/vpn-on-port-53-is-forgotten.md)
 - [A lost connection was ended too soon, late or never](bugs/wait-begins-again.md)
 - [An empty router asked for a phone's admission only once](bugs/admission-is-asked-for-once.md)
+- [A call moves during a switch](bugs/call-moves-during-a-switch.md)

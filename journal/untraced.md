@@ -48,3 +48,4 @@ These required tests hold on their own seeds, but a change of the wire draws tho
 `found-last-addresses-beyond-slow-links` on 4% and `quick-reroute` on 0.5%. `Pacer.IsNotFooledByJitterOrALongerDelay` holds on 28 of 40.
 
 At a load of 115 on 32 cores, while starts took 7 s, a daemon once gave no answer to `status` just after a revocation.
+In about 50 runs of the tests of a switch on that machine, the history once lacked a lease that was given just before it.

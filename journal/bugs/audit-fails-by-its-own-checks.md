@@ -10,3 +10,5 @@
 **Cost.** None. A failed or void run keeps its record.
 
 **Tests.** `test_an_address_that_another_has_released_is_tentative_if_it_is_named` and `test_a_fragment_is_small_only_while_it_is_surely_cut_off`.
+
+Later both runs failed since the audit's stand-in for hostapd did not know `DENY_ACL`, which the daemon had begun to send. It now keeps that list, as hostapd does.

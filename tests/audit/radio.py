@@ -25,6 +25,7 @@ class Radio(Device):
         write_hostapd_file(router, "hostapd")
         self._listed: dict[int, float] = {}  # since when
         self._listener = ""
+        self._denied: list[str] = []
         self.deauthenticate: Callable[[int], None] = lambda phone: None
 
     def _say(self, text: str, to: str) -> None:
@@ -55,6 +56,10 @@ class Radio(Device):
     def _answer(self) -> None:
         request, asker = self.control.recvfrom(256)
         command, *words = request.decode().split()
+        if command == "DENY_ACL":
+            self._denied += words[1:]
+            self._say("OK\n" if words[1:] else "".join(f"{mac} VLAN_ID=0\n" for mac in self._denied), asker)
+            return
         phone = phone_of(octets(words[0])) if words and command != "SET" else -1
         if command in ("STA-FIRST", "STA-NEXT"):
             later = [other for other in self._listed if other > phone]
