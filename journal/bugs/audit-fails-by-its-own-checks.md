@@ -12,3 +12,4 @@
 **Tests.** `test_an_address_that_another_has_released_is_tentative_if_it_is_named` and `test_a_fragment_is_small_only_while_it_is_surely_cut_off`.
 
 Later both runs failed since the audit's stand-in for hostapd did not know `DENY_ACL`, which the daemon had begun to send. It now keeps that list, as hostapd does.
+Its tracer also took the routers' new test frames for probes, since both use the discard port. It now leaves out multicasts.

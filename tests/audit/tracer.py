@@ -51,6 +51,8 @@ class Sightings:
         if len(wrapping) not in (0, WRAPPING, TOUR):
             return  # A detour stands in for one link.
         ttl, target = (packet[8], packet[16:20]) if packet[0] >> 4 == 4 else (packet[7], packet[24:40])
+        if ip_address(target).is_multicast:
+            return  # Routers try their links with datagrams to the same port.
         number = frames.probe_number(packet)
         hops = [] if number is None else self.hops[number]
         hops.append(Hop(leg_of(wrapping) if len(wrapping) == TOUR else 0, (256 - ttl) * by_link, router))
