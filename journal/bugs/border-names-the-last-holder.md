@@ -24,7 +24,11 @@ connection which had been idle for two hours then reached the next holder. By re
 It now runs the daemon's own `Holders`, so the explorer covers this too. Two expected failures then held on 300 seeds each:
 `next-holder-after-a-phone-on-credit-at-the-border` and `call-begins-by-two-borders-at-a-merge`. The old model may have been their whole cause.
 
-**Still open.** A sender's tag has 12 bits and a socket's peers a filter of 32, as [before](next-holder-gets-old-data.md).
+**Still open.** Until the heir's lease comes, a spared flow of the last holder's goes on naming that one. So its peer cannot open a flow to the same port, even where
+`inbound_from` would let it. The audit's phones all use one port, and it met this in one run of about 30, which was void. The expected failure is in `test_next_holder.py`.
+A datagram that may come in unasked could name nobody, or a location could carry its phone's sender tag. Neither has been tried.
+
+A sender's tag has 12 bits and a socket's peers a filter of 32, as [before](next-holder-gets-old-data.md).
 
 **Cost.** One more walk of a border's connections for each batch of leases that follow their locations. It was not timed.
 

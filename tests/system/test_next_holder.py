@@ -7,8 +7,9 @@ from typing import Iterator
 
 import pytest
 
-from rig import GATEWAY, POOL, Capture, Network, Phone, Router, holds_for, wait_for
+from rig import GATEWAY, POOL, Capture, Network, Node, Phone, Router, holds_for, wait_for
 from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet, open_uplink
+from rig.open_bug import open_bug, the_bug
 from rig.providers import DNS_QUERY, connect, family_of
 from test_beside_other_settings import ip
 from test_border_firewall import online_phone
@@ -168,10 +169,11 @@ def test_an_answer_keeps_its_phones_name_over_a_narrow_link(net: Network, addres
         assert rivals.beyond.number("guard_from_outside") != 0
 
 
-@pytest.mark.long
-def test_a_phone_from_beyond_a_split_is_reached_at_an_address_that_a_squatter_has_used(net: Network) -> None:
+def routed_split(net: Network) -> tuple[Node, Router, Router, Router]:
+    """The provider routes the pool to `border`, which reaches `lamp` and not `home`."""
     server = add_internet(net)
     border = add_border(net, server)
+    net.give_access(border)
     open_uplink(border, SERVER)
     server.run(f"ip route add {POOL} via 198.51.100.1")
     lamp, home = net.router("lamp"), net.router("home")
@@ -180,11 +182,39 @@ def test_a_phone_from_beyond_a_split_is_reached_at_an_address_that_a_squatter_ha
     net.start(border, lamp, home)
     split.cut()
     wait_for("the split", lambda: home.number("routers") == 1 and border.number("routers") == 2)
-    phone, squatter = net.phone("phone", home), net.phone("squatter", lamp)
-    squatter.run(f"ip address add {phone.lease(renew=True)}/14 dev wlan0")
+    return server, border, lamp, home
+
+
+def squat(net: Network, at: Router, address: str) -> Phone:
+    squatter = net.phone("squatter", at)
+    squatter.run(f"ip address add {address}/14 dev wlan0")
     squatter.run(f"ip route add default via {GATEWAY}")
     squatter.wait_to_ping(SERVER)
-    squatter.leave()
+    return squatter
+
+
+@pytest.mark.long
+@open_bug("with no lease, the border cannot tell which of the flows that name a sender are the phone's")
+def test_a_phone_from_beyond_a_split_is_reached_by_a_squatters_peer_at_the_same_port(net: Network) -> None:
+    server, border, lamp, home = routed_split(net)
+    phone = net.phone("phone", home)
+    squatter = squat(net, border, phone.lease(renew=True))  # where its flows name it
+    with bound(server, SERVER) as far:
+        with bound(squatter, port=5000) as near:
+            wait_for("its flow", lambda: near.sendto(b"hello", far.getsockname()) and heard(far, 0.5))
+        squatter.leave()
+        time.sleep(12)
+        phone.roam(lamp)
+        phone.wait_to_ping(SERVER)
+        with bound(phone, port=5000) as near, the_bug():
+            wait_for("a datagram", lambda: far.sendto(b"hello", (phone.address, 5000)) and heard(near, 0.5), 12)
+
+
+@pytest.mark.long
+def test_a_phone_from_beyond_a_split_is_reached_at_an_address_that_a_squatter_has_used(net: Network) -> None:
+    server, _, lamp, home = routed_split(net)
+    phone = net.phone("phone", home)
+    squat(net, lamp, phone.lease(renew=True)).leave()
     time.sleep(12)
     phone.roam(lamp)
     phone.wait_to_ping(SERVER)
