@@ -510,3 +510,4 @@ found later. Those that are still open are among the [known issues](../README.md
 - [A lost connection was ended too soon, late or never](bugs/wait-begins-again.md)
 - [An empty router asked for a phone's admission only once](bugs/admission-is-asked-for-once.md)
 - [A call moves during a switch](bugs/call-moves-during-a-switch.md)
+- [A starting router takes the route of a phone that has gone back](bugs/starting-router-takes-a-returned-phone.md)
