@@ -583,3 +583,4 @@ Each verdict is by a tester (a model) who wrote none of the change, and mostly b
 | The case `update_passes_while_it_serves_no_phones` began with no fault in a district that was not enrolled. | With one `enrol` | As strict. It holds, and is broken on 0.6.0. |
 | The case `misfit_lets_a_harmful_value_pass` needed `set` to exit 0 for a value that a router refuses. | `test_a_value_is_in_force_during_its_trial_though_another_does_not_fit` | Accepted. |
 | In a failed trial from 0.6.0, no datagram of a call left by another border. | An IPv4 call may, and must then go back. | Accepted by a developer (a model), but **wider** than its cause. [0.6.0 alone does so](bugs/call-moves-during-a-switch.md), and so does 0.7. The excuse also covers the time when 0.7 is in charge, which stays strict in the variants from 0.5.1 and in the whole switch from 0.6.0. It does not hold the way back to 5 s. |
+| The tests of port blocks asked who had a port just after the phone's lease was granted. | They first wait until the border has heard of the lease, since only then is it proof. | Accepted, and as strict. |

@@ -32,6 +32,8 @@ class District:
         for phone in self.phones:
             phone.lease(renew=True)
             phone.wait_to_ping(SERVER)
+        # A border vouches for a lease only from when it heard of it.
+        wait_for("the border to have the leases", lambda: len(self.border.ctl("leases")) == phones)
 
     def datagram(self, phone: Phone) -> int:
         """Its public port."""
